@@ -80,15 +80,23 @@ func (p *process) chargeReceivedPacket() {
 	p.uplink.busyUntil = max(p.uplink.busyUntil, p.now+time.Duration(float64(h.receiveIdleAt-p.now)*idleShare)+meanPollDelay)
 }
 
-// timedCryptography charges the measured times of the real operations to its process.
+// CPUMeter takes the CPU time that one validator uses.
+type CPUMeter interface{ ChargeTime(cost time.Duration) }
+
+// ChargeTime implements CPUMeter.
+func (p *process) ChargeTime(cost time.Duration) {
+	u := p.uplink
+	u.busyUntil = max(u.busyUntil, p.now) + u.host.scaleTime(cost)
+}
+
+// timedCryptography charges the measured times of the real operations to meter.
 type timedCryptography struct {
 	consensus.Cryptography
-	process *process
+	meter CPUMeter
 }
 
 func (c timedCryptography) chargeTime(microseconds time.Duration) {
-	u := c.process.uplink
-	u.busyUntil = max(u.busyUntil, c.process.now) + u.host.scaleTime(microseconds*time.Microsecond)
+	c.meter.ChargeTime(microseconds * time.Microsecond)
 }
 
 func (c timedCryptography) VerifySeats(id protocol.ValidatorID, draw sortition.Draw, proof protocol.VRFProof) consensus.Seats {

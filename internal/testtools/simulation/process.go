@@ -259,20 +259,7 @@ func (p *process) buildBlock(request consensus.BuildBlock) *builtBlock {
 	if p.behavior == Honest || request.Period%2 == 0 {
 		block.Manifest = request.LimitManifest(block.Manifest)
 	}
-	block.Header = protocol.Header{
-		Version:          p.getVersion(parent.Height + 1),
-		Height:           parent.Height + 1,
-		Period:           request.Period,
-		Parent:           request.ParentHash,
-		Timestamp:        request.Timestamp,
-		Proposer:         request.Proposer,
-		ProposerProof:    request.ProposerProof,
-		SeedSignature:    request.SeedSignature,
-		SeedAccumulator:  p.Parameters.ComputeSeedAccumulator(p.network, parent, request.ProposerResult),
-		SnapshotHash:     p.getSnapshot(parent.Height + 1).hash,
-		NextSnapshotHash: p.getSnapshotOfEpoch(p.Parameters.GetEpoch(parent.Height+1) + 1).hash,
-		ManifestHash:     block.Manifest.Hash(p.network),
-	}
+	block.Header = p.buildHeader(request, block.Manifest)
 	p.corruptBlock(block, parent)
 	block.Header.NextRoundTime = p.Parameters.ComputeNextRoundTime(parent, &block.Header)
 	p.registerBlock(block)

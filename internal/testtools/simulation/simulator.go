@@ -64,16 +64,9 @@ func Run(scenario Scenario) (result Result) {
 const finishedHeight = 1<<64 - 1
 
 func (s *simulator) initialize() error {
-	for table := range s.Stakes {
-		created, err := newSnapshot(&s.Scenario, s.network, table)
-		if err != nil {
-			return err
-		}
-		s.snapshots = append(s.snapshots, created)
+	if err := s.createGenesis(); err != nil {
+		return err
 	}
-	s.genesis = new(protocol.CertifiedBlock)
-	s.genesis.Header.Version = s.getVersion(0)
-	s.genesis.Header.SnapshotHash, s.genesis.Header.NextSnapshotHash = s.snapshots[0].hash, s.snapshots[0].hash
 	s.drawRegionDelays()
 	for _, id := range s.ListValidators() {
 		s.addProcess(id)

@@ -75,6 +75,13 @@ func TestDataForOnePeerOvertakesALongBroadcast(t *testing.T) {
 	}
 }
 
+func TestDataForOnePeerOvertakesALongMulticast(t *testing.T) {
+	sender, shard := newStakedSender(t, longBroadcastPeers+20), make([]byte, MaxPayload)
+	sender.Multicast(Data, sender.ListPeers(), shard)
+	sender.Send(Data, 100, shard)
+	sender.expectRecipients(t, 100, 1, 100, 2, 3)
+}
+
 func TestBulkDataLeavesTheBurstToConsensus(t *testing.T) {
 	const now = time.Hour
 	pacer := NewPacer(23_000_000)

@@ -94,9 +94,15 @@ func (s *Scheduler) AdvanceRateControl(now instant) {
 	s.advanceSampling(s.readyBytes[Consensus]+s.readyBytes[Data]+s.readyBytes[Fetch], now)
 }
 
-// ExpediteData follows the Enqueue of a Data message that is no broadcast. It adds recipient to directPeers if the
-// message would otherwise wait for a long broadcast.
-func (s *Scheduler) ExpediteData(recipient Recipient) {
+// ExpediteMulticast follows each Enqueue of a message for recipientCount chosen peers. With many, it is itself a long broadcast.
+func (s *Scheduler) ExpediteMulticast(channel Channel, recipient Recipient, recipientCount int) {
+	if channel == Data && recipientCount <= longBroadcastPeers {
+		s.expediteData(recipient)
+	}
+}
+
+// expediteData adds recipient to directPeers if its Data queue would otherwise wait for a long broadcast.
+func (s *Scheduler) expediteData(recipient Recipient) {
 	queue := &recipient.GetQueues()[Data]
 	if s.readyPeers[Data].getLength() > longBroadcastPeers && !queue.isDirect && queue.getLength() > 0 && recipient.GetMaxDatagram() > 0 {
 		queue.isDirect = true
@@ -168,7 +174,7 @@ func (s *Scheduler) serveTurn(channel Channel, now instant) Recipient {
 		queues := recipient.GetQueues()
 		s.fillPacket(queues, recipient.GetMaxDatagram(), now)
 		queues[Data].isDirect = false
-		s.ExpediteData(recipient)
+		s.expediteData(recipient)
 		return recipient
 	}
 	recipient := s.readyPeers[channel].peekItem()

@@ -214,9 +214,7 @@ func (t *Transport) Multicast(channel Channel, to []protocol.ValidatorID, messag
 	for _, id := range to {
 		if p := t.findPeer(id); p != nil {
 			t.enqueueMessage(channel, p, queued)
-			if channel == Data && len(to) <= longBroadcastPeers {
-				t.scheduler.ExpediteData(p)
-			}
+			t.scheduler.ExpediteMulticast(channel, p, len(to))
 		}
 	}
 }

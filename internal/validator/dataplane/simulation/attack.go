@@ -121,20 +121,20 @@ func (a *attack) runDueMoves() {
 			a.broadcastBatch(a.newSpamBatch(1, tinyTransferBytes))
 		}
 	case FaultFalseDenials:
-		a.sendData(nil, &dataplane.Probe{HashPrefixes: slices.Clone(a.ownPrefixes[max(len(a.ownPrefixes)-100, 0):])}, nil)
+		a.broadcastData(&dataplane.Probe{HashPrefixes: slices.Clone(a.ownPrefixes[max(len(a.ownPrefixes)-100, 0):])})
 	case FaultPrivateBatches:
 		for range privateBatchCount {
 			a.deliverPrivately(a.drawPeer())
 		}
 	case FaultReplay:
-		a.repeatAtRate(min(replayRate, len(a.recorded)), func() { a.sendData(nil, a.recorded[a.random.IntN(len(a.recorded))], nil) })
+		a.repeatAtRate(min(replayRate, len(a.recorded)), func() { a.broadcastData(a.recorded[a.random.IntN(len(a.recorded))]) })
 	}
 }
 
 func (a *attack) forwardSpam() {
 	if height := a.GetHeight(); height > 1 && a.simulator.chain[height-2].proposer != a.node {
 		transaction := &a.newSpamBatch(1, transferBytes).transfers[0].Transaction
-		a.sendData(a.simulator.chain[height-2].proposer, &dataplane.Forward{Transactions: []*dataplane.Transaction{transaction}}, nil)
+		a.sendData(a.simulator.chain[height-2].proposer, &dataplane.Forward{Transactions: []*dataplane.Transaction{transaction}})
 	}
 }
 
@@ -143,7 +143,7 @@ func (a *attack) deliverPrivately(to *node) {
 	c := a.encodeSpam(b)
 	a.storeBatch(b)
 	for index := range c.header.ShardCount {
-		a.sendData(to, &dataplane.ShardMessage{Kind: dataplane.KindRelayed, Shard: c.GetShard(index)}, nil)
+		a.sendData(to, &dataplane.ShardMessage{Kind: dataplane.KindRelayed, Shard: c.GetShard(index)})
 	}
 }
 
@@ -171,7 +171,7 @@ func (a *attack) newSpamBatch(transferCount, byteCount int) *batch {
 func (a *attack) broadcastBatch(b *batch) {
 	c := a.encodeSpam(b)
 	for index := range c.header.ShardCount {
-		a.sendData(a.drawPeer(), &dataplane.ShardMessage{Kind: dataplane.KindAssigned, Shard: c.GetShard(index)}, nil)
+		a.sendData(a.drawPeer(), &dataplane.ShardMessage{Kind: dataplane.KindAssigned, Shard: c.GetShard(index)})
 	}
 }
 
@@ -239,7 +239,7 @@ func (a *attack) filterReceived(from *node, message dataplane.Message) dataplane
 	case *dataplane.ShardMessage:
 		if a.kind == FaultFalseAcknowledgments && !a.acknowledged[message.HashPrefix] && message.Batcher != a.ID {
 			a.acknowledged[message.HashPrefix] = true
-			a.sendData(a.simulator.nodes[message.Batcher], &dataplane.Acknowledgment{HashPrefixes: []uint64{message.HashPrefix}}, nil)
+			a.sendData(a.simulator.nodes[message.Batcher], &dataplane.Acknowledgment{HashPrefixes: []uint64{message.HashPrefix}})
 		}
 	}
 	return message
@@ -254,7 +254,7 @@ func (a *attack) recordMessage(message dataplane.Message) {
 }
 
 // sendAltered sends what the attack makes of a message of the validator's Core.
-func (a *attack) sendAltered(to *node, message dataplane.Message, excluded []protocol.ValidatorID) {
+func (a *attack) sendAltered(recipients []protocol.ValidatorID, message dataplane.Message) {
 	switch typed := message.(type) {
 	case *dataplane.AvailabilityReply:
 		altered := &dataplane.AvailabilityReply{Nonce: typed.Nonce}
@@ -278,39 +278,39 @@ func (a *attack) sendAltered(to *node, message dataplane.Message, excluded []pro
 			return
 		}
 		if a.kind == FaultEchoOnly && typed.Batcher != a.ID {
-			to = a.simulator.nodes[typed.Batcher]
+			recipients = []protocol.ValidatorID{typed.Batcher}
 		}
 		if typed.Batcher == a.ID && typed.Index == 0 {
 			a.ownPrefixes = append(a.ownPrefixes, typed.HashPrefix)
 		}
 		if a.kind == FaultPrivateDelivery && typed.Batcher == a.ID {
 			for _, forwarder := range a.forwarders {
-				a.sendData(forwarder, &dataplane.ShardMessage{Kind: dataplane.KindRelayed, Shard: typed.Shard}, nil)
+				a.sendData(forwarder, &dataplane.ShardMessage{Kind: dataplane.KindRelayed, Shard: typed.Shard})
 			}
 			return
 		}
 		if a.kind == FaultSelectiveShards {
-			a.sendSelectively(to, typed)
+			a.sendSelectively(recipients, typed)
 			return
 		}
 	}
-	a.sendData(to, message, excluded)
+	a.multicastData(recipients, message)
 }
 
-func (a *attack) sendSelectively(to *node, message *dataplane.ShardMessage) {
+func (a *attack) sendSelectively(recipients []protocol.ValidatorID, message *dataplane.ShardMessage) {
 	if message.Batcher == a.ID && message.Index >= message.CountDataShards()-1 {
 		return
 	}
-	if to != nil {
-		a.sendData(to, message, nil)
+	if len(recipients) == 1 {
+		a.multicastData(recipients, message)
 		return
 	}
 	var halves [2][]protocol.ValidatorID
-	for _, n := range a.simulator.nodes {
-		halves[n.ID%2] = append(halves[n.ID%2], n.ID)
+	for _, id := range recipients {
+		halves[id%2] = append(halves[id%2], id)
 	}
 	corrupted := *message
 	corrupted.Proof = []byte{}
-	a.sendData(nil, message, halves[0])
-	a.sendData(nil, &corrupted, halves[1])
+	a.multicastData(halves[1], message)
+	a.multicastData(halves[0], &corrupted)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -17,10 +18,7 @@ var zeroBytes = make([]byte, catchup.MaxObjectBytes)
 func (n *node) GetStoredHeight() uint64 { return n.GetHeight() }
 
 // GetQueuedBytes implements catchup.Host.
-func (n *node) GetQueuedBytes() int {
-	backlog := max(n.uplink.idleTime-n.now, n.sender.remaining)
-	return int(float64(backlog) / n.uplink.nanosecondsPerByte)
-}
+func (n *node) GetQueuedBytes() int { return n.scheduler.GetQueuedBytes(transport.Fetch) }
 
 // ListPeers implements catchup.Host.
 func (n *node) ListPeers() []protocol.ValidatorID {
@@ -73,6 +71,9 @@ func (n *node) finishFetch(id catchup.FetchID, isDelivered bool) {
 }
 
 func (n *node) handleCatchUpEvent(event catchup.Event) {
+	if n.isBooting() {
+		return
+	}
 	for _, action := range n.catchUp.Handle(n.now, event) {
 		n.performCatchUpAction(action)
 	}
@@ -84,7 +85,7 @@ func (n *node) performCatchUpAction(action catchup.Action) {
 	switch action := action.(type) {
 	case catchup.Send:
 		if n.attack == nil || n.attack.servesFetches() {
-			n.sendPacket(&packet{to: s.nodes[action.To], fetch: action.Message, byteCount: action.Message.GetSize()})
+			n.sendMessage(s.nodes[action.To], n.newMessage(transport.Fetch, action.Message, action.Message.GetSize()))
 		}
 	case catchup.ReadObject:
 		n.startThread(cost, func() {
@@ -139,7 +140,7 @@ func (n *node) readObject(kind catchup.Kind, key []byte) []byte {
 func (n *node) checkObject(action catchup.CheckObject) {
 	checked := catchup.ObjectChecked{Task: action.Task, IsValid: true}
 	if height, isBlock := catchup.ParseBlockKey(action.Key); isBlock {
-		checked.Block = &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Height: height}, Manifest: n.simulator.chain[height-1].manifest}}
+		checked.Block = n.simulator.chain[height-1].certified
 	} else if _, hash, isCertified := catchup.ParseBatchKey(action.Key); isCertified {
 		checked.Batch = n.simulator.batches[hash].toProtocol()
 	}

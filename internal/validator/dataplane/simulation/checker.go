@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 )
 
 const sampleInterval = 200 * time.Millisecond
@@ -70,6 +71,13 @@ func (s *simulator) recordBroadcast(sender *node, b *batch) {
 }
 
 func (s *simulator) recordBlock(b *block, certifiedCount int) {
+	if s.now < 0 {
+		return
+	}
+	periodCount := int(b.certified.Certificate.CommitPeriod)
+	s.result.ExtraPeriodCount += periodCount
+	s.result.obtainSecond(s.now).ExtraPeriodCount += periodCount
+	s.result.CertificateTimes = append(s.result.CertificateTimes, b.certifiedTime)
 	if certifiedCount > 0 {
 		s.result.obtainSecond(s.now).CertifiedCount += certifiedCount
 		s.result.BlockTimes = append(s.result.BlockTimes, b.certifiedTime)
@@ -102,14 +110,12 @@ func (s *simulator) recordSecond() {
 	for _, f := range s.flights {
 		row.UnvalidatedBytes += f.ByteCount
 	}
-	var totals Second
+	var sendRates []int
 	for _, n := range s.nodes {
-		totals.DroppedPacketCount += n.droppedPacketCount
-		totals.FetchedBatchCount += int(n.statistics.FetchedBatches)
-		totals.RetriedTransferCount += int(n.statistics.RetriedTransactions)
 		if !n.isRunning() || n.isByzantine {
 			continue
 		}
+		sendRates = append(sendRates, n.scheduler.GetRate())
 		row.WaitingBytes += n.statistics.QueuedBytes
 		if n.statistics.IsUnsubscribed {
 			row.LaggingCount++
@@ -121,16 +127,38 @@ func (s *simulator) recordSecond() {
 			row.Sender = n.statistics
 		}
 	}
-	row.DroppedPacketCount = totals.DroppedPacketCount - s.totals.DroppedPacketCount
+	if slices.Sort(sendRates); len(sendRates) > 0 {
+		row.SendRate = sendRates[len(sendRates)/2]
+	}
+	totals, busyTime := s.sumCounters()
+	row.SentBytes = (totals.SentBytes - s.totals.SentBytes) / len(s.nodes)
 	// A restart resets a validator's counters.
+	row.DroppedPacketCount = max(totals.DroppedPacketCount-s.totals.DroppedPacketCount, 0)
+	row.DroppedVoteCount = max(totals.DroppedVoteCount-s.totals.DroppedVoteCount, 0)
 	row.FetchedBatchCount = max(totals.FetchedBatchCount-s.totals.FetchedBatchCount, 0)
 	row.RetriedTransferCount = max(totals.RetriedTransferCount-s.totals.RetriedTransferCount, 0)
-	var busyTime time.Duration
+	row.BusyShare = (busyTime - s.busyTime).Seconds() / s.CoresPerHost / float64(len(s.hosts))
+	s.result.DroppedVoteCount += row.DroppedVoteCount
+	s.totals, s.busyTime = totals, busyTime
+}
+
+// sumCounters returns the cumulative values of the timeline's counters, and the hosts' CPU time.
+func (s *simulator) sumCounters() (totals Second, busyTime time.Duration) {
+	for _, n := range s.nodes {
+		totals.SentBytes += n.sentBytes
+		totals.DroppedPacketCount += n.droppedPacketCount
+		totals.DroppedVoteCount += n.droppedVoteCount
+		totals.FetchedBatchCount += int(n.statistics.FetchedBatches)
+		totals.RetriedTransferCount += int(n.statistics.RetriedTransactions)
+		if n.process != nil {
+			totals.DroppedPacketCount += int(n.scheduler.GetQueueDrops(transport.Data) + n.scheduler.GetQueueDrops(transport.Fetch))
+			totals.DroppedVoteCount += int(n.scheduler.GetQueueDrops(transport.Consensus))
+		}
+	}
 	for _, h := range s.hosts {
 		busyTime += h.busyTime
 	}
-	row.BusyShare = (busyTime - s.busyTime).Seconds() / s.CoresPerHost / float64(len(s.hosts))
-	s.totals, s.busyTime = totals, busyTime
+	return totals, busyTime
 }
 
 func (s *simulator) sumTotals() {
@@ -146,9 +174,11 @@ func (s *simulator) sumTotals() {
 			continue
 		}
 		r.ReceivedBytes, honestCount = r.ReceivedBytes+n.receivedBytes, honestCount+1
+		r.ReceivedVoteBytes += n.receivedVoteBytes
 		for index := range total.NumField() {
 			total.Field(index).SetUint(total.Field(index).Uint() + reflect.ValueOf(n.statistics.Counters).Field(index).Uint())
 		}
 	}
 	r.ReceivedBytes /= honestCount
+	r.ReceivedVoteBytes /= honestCount
 }

@@ -15,10 +15,10 @@ const (
 	gatewayCount, fallbackCount = 2, 2
 )
 
-// firm has a firm's validators, its shared link and its client.
+// firm has a firm's validators and its client.
 type firm struct {
-	nodes            []*node
-	uplink, downlink link
+	site  string
+	nodes []*node
 	// targets are its gateways, and then validators of other firms.
 	targets      []*node
 	gatewayCount int
@@ -103,7 +103,7 @@ func (s *simulator) runClients() {
 		if s.random.Float64()*rate < phase.Rate {
 			firm, _ = slices.BinarySearch(s.firmWeights, s.random.Float64()*s.firmWeights[len(s.firms)-1])
 		}
-		t := s.newTransfer(protocol.FirmID(firm), transferBytes*4/5+s.random.IntN(transferBytes*2/5))
+		t := s.newTransfer(protocol.FirmID(firm), s.TransferBytes*4/5+s.random.IntN(s.TransferBytes*2/5))
 		t.attempt, *bucket = s.random.IntN(gatewayCount), append(*bucket, t)
 		s.openCount++
 	}
@@ -112,7 +112,7 @@ func (s *simulator) runClients() {
 }
 
 // canDeliver is what a client learns from a readiness probe.
-func (n *node) canDeliver() bool { return n.isRunning() && n.deliveryErr == nil }
+func (n *node) canDeliver() bool { return n.isRunning() && n.deliveryErr == nil && !n.isCutOff }
 
 // pollTransfer reports whether t has its outcome, and otherwise submits it if that is due.
 func (s *simulator) pollTransfer(t *transfer) bool {

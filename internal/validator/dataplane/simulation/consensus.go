@@ -1,247 +1,161 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
+	consensussimulation "github.com/dovetail-clearing/dovetail/internal/testtools/simulation"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
-	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Consensus is a model whose messages use no link. A proposal is certified voteHopCount hops after more than two
-// thirds of stake have obtained and executed it, and each validator learns of that one hop later.
-const (
-	voteHopCount  = 4
-	periodTimeout = 5 * time.Second
-	// After one step, the committee votes for a runner-up whose batches it has. The model grants that only against a
-	// faulty proposer, so an honest proposal that lists a missing batch costs the whole period.
-	stepHopCount, stepMargin = 5, 200 * time.Millisecond
-	// From firstReducedPeriod on, each period halves the manifest.
-	firstReducedPeriod = 3
-	// catchUpDelay is how long a validator tries to complete a certified block before it downloads it.
-	catchUpDelay      = time.Second
-	holderCount       = 4
-	batcherBlockCount = 3
-)
+// A validator queues at most queuedMessagesPerPeer consensus messages for each peer. Unlike in package node, the peers share that limit.
+const queuedMessagesPerPeer = 64
 
-// round is the state of the height above the chain.
-type round struct {
-	startTime time.Duration
-	period    int
-	// proposal is nil until a proposer is found, and quorumTime is 0 until a quorum has executed it.
-	proposal   *block
-	quorumTime time.Duration
-}
-
-// voter is a validator's progress on the block above its head.
+// voter drives the production consensus.Core, as package node does.
 type voter struct {
-	candidate *block
-	missing   map[protocol.Hash]bool
-	// The candidate goes through these states in order.
-	isExecuting, isExecuted, isCommitting bool
-	// knownHeight is the highest height whose certificate it has seen, at knownTime.
-	knownHeight uint64
-	knownTime   time.Duration
+	consensus *consensus.Core
+	// results precede messages.
+	results  []consensus.Event
+	messages []consensus.MessageReceived
+	// unsavedRecord, unless it is nil, is durable at saveTime.
+	unsavedRecord *consensus.SaveRecord
+	saveTime      time.Duration
+	delayedHeight uint64
+	// candidates are the blocks above the head that consensus has asked for.
+	candidates []*candidate
 }
 
-func (s *simulator) isQuorum(stake uint64) bool { return 3*stake > 2*s.totalStake }
+// voteStorage is what consensus keeps across a restart.
+type voteStorage struct {
+	record consensus.SaveRecord
+	seed   *protocol.BLSSignature
+}
 
-// isConnected reports whether n takes part in consensus. A partition leaves its targets without a quorum.
-func (n *node) isConnected() bool { return n.isRunning() && !n.isPartitioned && !n.isUnheard }
-
-func (s *simulator) sumStake(isCounted func(*node) bool) (stake uint64) {
+func (s *simulator) createConsortium() {
+	scenario := consensussimulation.Scenario{Seed: s.Seed, Parameters: protocol.NewParameters("simulation"), FirmCount: s.FirmCount, Stakes: make([][]uint64, 1)}
+	scenario.Parameters.RoundIntervalMillis = uint32(s.RoundInterval.Milliseconds())
 	for _, n := range s.nodes {
-		if isCounted(n) {
-			stake += n.Stake
-		}
+		scenario.Stakes[0] = append(scenario.Stakes[0], n.Stake)
 	}
-	return stake
-}
-
-// drawNode draws by stake, and returns nil if no validator is eligible.
-func (s *simulator) drawNode(isEligible func(*node) bool) *node {
-	remaining := int64(s.random.Float64() * float64(s.sumStake(isEligible)))
-	for _, n := range s.nodes {
-		if isEligible(n) {
-			if remaining -= int64(n.Stake); remaining < 0 {
-				return n
-			}
-		}
-	}
-	return nil
-}
-
-func (s *simulator) getHeight() uint64 { return uint64(len(s.chain)) }
-
-// getHopTime returns the time in which most validators receive a message.
-func (s *simulator) getHopTime() time.Duration {
-	return (s.Network.MinDelay+s.Network.MaxDelay)/2 + s.Network.Jitter/2
-}
-
-// advanceConsensus runs between two steps.
-func (s *simulator) advanceConsensus() {
-	r := &s.round
-	switch {
-	case s.now < r.startTime:
-	case r.proposal == nil:
-		s.proposeBlock()
-	case !s.isQuorum(s.sumStake((*node).isConnected)):
-		r.quorumTime = 0
-	case r.quorumTime != 0:
-		if s.now >= r.quorumTime+voteHopCount*s.getHopTime()+s.VoteDelay {
-			s.certifyBlock()
-		}
-	case s.isQuorum(s.sumStake(func(n *node) bool { return n.isConnected() && n.candidate == r.proposal && n.isExecuted })):
-		r.quorumTime = s.now
-	case r.proposal.proposer.attack != nil && s.now > r.proposal.proposedTime+stepHopCount*s.getHopTime()+stepMargin:
-		r.proposal = nil
-	case s.now > r.proposal.proposedTime+periodTimeout:
-		s.round = round{startTime: s.now + 2*s.getHopTime(), period: r.period + 1}
-		s.result.ExtraPeriodCount++
+	var err error
+	if s.consortium, err = consensussimulation.NewConsortium(scenario); err != nil {
+		panic(err) // Only real cryptography can fail.
 	}
 }
 
-func (s *simulator) proposeBlock() {
-	proposer := s.drawNode(func(n *node) bool {
-		return n.isConnected() && n.GetHeight() == s.getHeight() && (s.round.period > 0 || !n.core.HasMissedBatches(s.now))
-	})
-	if proposer == nil {
+func (n *node) readClocks() consensus.Instant { return consensussimulation.ReadClocks(toClock(n.now)) }
+
+// toScenarioTime converts a block's timestamp.
+func toScenarioTime(timestamp protocol.Time) time.Duration {
+	return time.Duration(timestamp-consensussimulation.ReadClocks(toClock(0)).Wall) * time.Millisecond
+}
+
+func (n *node) startConsensus() {
+	config := n.simulator.consortium.NewConfig(n.ID, n)
+	config.Record, config.Seed = n.votes.record.Record, n.votes.seed
+	if height := n.GetHeight(); height > 0 {
+		config.Head = n.simulator.chain[height-1].certified
+	}
+	binary.BigEndian.PutUint64(config.Nonce[:], n.random.Uint64()|1)
+	var err error
+	if n.consensus, err = consensus.New(config, n.readClocks()); err != nil {
+		panic(err) // The record is the Core's own.
+	}
+}
+
+// ChargeTime implements consensussimulation.CPUMeter.
+func (n *node) ChargeTime(cost time.Duration) {
+	n.consensusThread.remaining += n.simulator.scaleCost(cost, 1)
+}
+
+func (n *node) postConsensusEvent(event consensus.Event) { n.results = append(n.results, event) }
+
+func (n *node) queueConsensusMessage(event consensus.MessageReceived) {
+	if len(n.messages) < queuedMessagesPerPeer*len(n.simulator.nodes) {
+		n.messages = append(n.messages, event)
+	} else {
+		n.droppedVoteCount++
+	}
+}
+
+// takeSyncDelay applies Scenario.VoteDelay to the first vote above each head.
+func (n *node) takeSyncDelay() time.Duration {
+	if n.isBooting() || n.delayedHeight > n.GetHeight() {
+		return 0
+	}
+	n.delayedHeight = n.GetHeight() + 1
+	return n.simulator.VoteDelay
+}
+
+// runConsensus handles the events that the consensus thread has CPU time for, in the time slice that ends at end.
+func (n *node) runConsensus(end time.Duration) {
+	if n.unsavedRecord != nil && n.now >= n.saveTime {
+		n.votes.record, n.unsavedRecord = *n.unsavedRecord, nil
+		n.postConsensusEvent(consensus.RecordSaved{})
+	}
+	for n.consensusThread.remaining < timeSlice {
+		var event consensus.Event
+		switch deadline := n.consensus.GetDeadline() - bootTime; {
+		case len(n.results) > 0:
+			event, n.results = n.results[0], n.results[1:]
+		case len(n.messages) > 0:
+			event, n.messages = n.messages[0], n.messages[1:]
+		case deadline < end:
+			event, n.now = consensus.Tick{}, max(n.now, deadline)
+		default:
+			return
+		}
+		n.ChargeTime(consensusEventCost)
+		for _, action := range n.consensus.Handle(n.readClocks(), event) {
+			n.performConsensusAction(action)
+		}
+	}
+}
+
+func (n *node) performConsensusAction(action consensus.Action) {
+	s := n.simulator
+	switch action := action.(type) {
+	case consensus.Send:
+		n.multicastMessage(action.To, n.newConsensusMessage(action.Message))
+	case consensus.Broadcast:
+		n.broadcastConsensusMessage(action.Message)
+	case consensus.SaveRecord:
+		n.startThread(s.scaleCost(syncCost, 1), func() { n.unsavedRecord, n.saveTime = &action, n.now+n.takeSyncDelay() })
+	case consensus.SaveSeed:
+		n.votes.seed = &action.Signature
+	case consensus.BuildBlock:
+		n.buildBlock(action)
+	case consensus.ValidateBlock:
+		n.validateBlock(action)
+	case consensus.ApplyBlock:
+		n.decideBlock(action)
+	case consensus.CatchUp:
+		if action.IsProven {
+			n.handleCatchUpEvent(catchup.TargetRaised{Height: action.Height, Hints: []protocol.ValidatorID{action.Peer}})
+		} else {
+			n.handleCatchUpEvent(catchup.HeightClaimed{Height: action.Height, Peer: action.Peer})
+		}
+	case consensus.StoreEvidence:
+		n.accused = append(n.accused, s.nodes[action.Evidence.GetSlot().Signer])
+	}
+}
+
+func (n *node) broadcastConsensusMessage(payload consensus.Message) {
+	m, recipients := n.newConsensusMessage(payload), n.simulator.idsByStake
+	if consensus.FollowsStakeOrder(payload) {
+		n.multicastMessage(recipients, m)
+		n.scheduler.FinishBroadcast(transport.Consensus)
 		return
 	}
-	manifest := proposer.core.SelectBatches(s.now)
-	if proposer.attack != nil {
-		manifest = proposer.attack.falsifyManifest(manifest)
-	}
-	b := &block{height: s.getHeight() + 1, proposer: proposer, manifest: manifest[:len(manifest)>>max(s.round.period+1-firstReducedPeriod, 0)]}
-	for _, hash := range b.manifest {
-		b.batches, b.transferCount = append(b.batches, s.batches[hash]), b.transferCount+len(s.batches[hash].transfers)
-	}
-	b.proposedTime, s.round.proposal = s.now+s.scaleCost(executeCost, b.transferCount), b
+	recipients = slices.Clone(recipients)
+	n.random.Shuffle(len(recipients), func(i, j int) { recipients[i], recipients[j] = recipients[j], recipients[i] })
+	n.multicastMessage(recipients, m)
 }
 
-func (s *simulator) certifyBlock() {
-	b := s.round.proposal
-	b.certifiedTime, b.proposer.proposedHeight, s.chain = s.now, b.height, append(s.chain, b)
-	s.round = round{startTime: max(s.round.startTime+roundInterval, s.now+s.getHopTime())}
-	certifiedCount := 0
-	for _, listed := range b.batches {
-		if listed.height == 0 {
-			listed.height = b.height
-		}
-		for _, t := range listed.transfers {
-			if t.height == 0 {
-				t.height = b.height
-				if !t.isSpam {
-					certifiedCount++
-				}
-			}
-		}
-	}
-	s.recordBlock(b, certifiedCount)
-}
-
-func (n *node) followConsensus() {
-	s, next := n.simulator, n.GetHeight()+1
-	hopTime := s.getHopTime()
-	if height := s.getHeight(); height > n.knownHeight && !n.isPartitioned && n.now >= s.chain[height-1].certifiedTime+hopTime {
-		n.knownHeight, n.knownTime = height, n.now
-	}
-	if p := s.round.proposal; p != nil && p.height == next && p != n.candidate && !n.isPartitioned && n.now >= p.proposedTime+hopTime {
-		n.requireBlock(p)
-		if s.round.period == 0 {
-			n.handleEvent(dataplane.BlockProposed{ArrivalTime: n.now, Manifests: []protocol.Manifest{p.manifest}})
-		}
-	}
-	if n.knownHeight == next && n.candidate != s.chain[next-1] {
-		n.requireBlock(s.chain[next-1])
-	}
-	isOverdue := n.knownHeight == next && len(n.missing) > 0 && n.now > n.knownTime+catchUpDelay
-	if n.knownHeight > n.catchUp.GetTarget() && (n.knownHeight > next || isOverdue) {
-		n.handleCatchUpEvent(catchup.TargetRaised{Height: n.knownHeight, Hints: n.listHolders(s.chain[n.knownHeight-1])})
-	}
-	n.advanceCandidate()
-}
-
-// listHolders returns the proposer, and for a certified block some random validators, most of which signed it.
-func (n *node) listHolders(b *block) []protocol.ValidatorID {
-	holders := []protocol.ValidatorID{b.proposer.ID}
-	for b.certifiedTime != 0 && len(holders) < holderCount {
-		holders = append(holders, protocol.ValidatorID(n.random.IntN(len(n.simulator.nodes))))
-	}
-	return slices.DeleteFunc(holders, func(id protocol.ValidatorID) bool { return id == n.ID })
-}
-
-func (n *node) releaseCandidate() {
-	if n.candidate != nil {
-		for _, hash := range n.candidate.manifest {
-			if n.missing[hash] {
-				n.handleEvent(dataplane.BatchReleased{Hash: hash})
-			}
-		}
-	}
-	n.voter = voter{knownHeight: n.knownHeight, knownTime: n.knownTime}
-}
-
-func (n *node) requireBlock(b *block) {
-	n.releaseCandidate()
-	n.candidate, n.missing = b, make(map[protocol.Hash]bool)
-	holders := n.listHolders(b)
-	for _, listed := range b.batches {
-		if !n.hasBatch(listed) {
-			n.missing[listed.Hash] = true
-			n.handleEvent(dataplane.BatchRequired{Hash: listed.Hash, Holders: holders})
-		}
-	}
-}
-
-// resolveBatch leaves an invalid batch missing, so that its block gets no vote.
-func (n *node) resolveBatch(action dataplane.BatchResolved) {
-	if action.Err == nil {
-		delete(n.missing, action.Hash)
-	}
-}
-
-func (n *node) advanceCandidate() {
-	s, b := n.simulator, n.candidate
-	switch {
-	case b == nil || len(n.missing) > 0:
-	case !n.isExecuting:
-		n.isExecuting = true
-		n.hasLostBatch = n.hasLostBatch || slices.ContainsFunc(b.batches, func(listed *batch) bool { return !n.hasBatch(listed) })
-		n.startThread(s.scaleCost(executeCost, b.transferCount), func() { n.isExecuted = n.isExecuted || n.candidate == b })
-	case n.isExecuted && !n.isCommitting && b.certifiedTime != 0 && n.knownHeight >= b.height:
-		n.isCommitting = true
-		n.addOverhead(roundCost)
-		n.startThread(s.scaleCost(commitCost, b.transferCount), func() { n.applyBlock(b) })
-	}
-}
-
-// applyBlock ignores a block that consensus or catch-up has applied first.
-func (n *node) applyBlock(b *block) {
-	if n.hasApplied(b.height) {
-		return
-	}
-	n.releaseCandidate()
-	n.appliedTimes = append(n.appliedTimes, n.now)
-	for _, listed := range b.batches {
-		delete(n.pending, listed)
-	}
-	clear(n.retained)
-	n.reportLag()
-	n.handleEvent(n.describeHead())
-}
-
-func (n *node) describeHead() dataplane.BlockApplied {
-	head := dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits, RoundInterval: roundInterval}
-	if head.Height > 0 {
-		b := n.simulator.chain[head.Height-1]
-		head.Timestamp, head.Proposer, head.Manifest = protocol.Time(b.proposedTime.Milliseconds()), b.proposer.ID, b.manifest
-	}
-	return head
-}
-
-// isBatcher reports whether n has proposed one of the blocks that make it a batcher.
-func (n *node) isBatcher() bool {
-	return n.proposedHeight != 0 && n.proposedHeight+batcherBlockCount > n.simulator.getHeight()
+func (n *node) newConsensusMessage(payload consensus.Message) *message {
+	return n.newMessage(transport.Consensus, payload, len(consensus.EncodeMessageUnder(protocol.GetLatestVersion().Rules(), payload)))
 }

@@ -11,7 +11,8 @@ const (
 	receiveCost, sendCost = 10 * time.Microsecond, 8 * time.Microsecond // for each packet
 	openCodewordCost      = 50 * time.Microsecond
 	objectCost            = 100 * time.Microsecond // to read or hash a fetched object
-	roundCost             = 15 * time.Millisecond  // consensus of one round
+	consensusEventCost    = 10 * time.Microsecond  // without its cryptography
+	syncCost              = 400 * time.Microsecond
 	certificateCost       = 5 * time.Millisecond
 
 	// These are for each transfer.
@@ -38,10 +39,10 @@ func (t *thread) consumeGrant() { t.remaining, t.granted = t.remaining-t.granted
 
 // host has the resources that its validators share.
 type host struct {
-	nodes            []*node
-	uplink, downlink link
-	runnable         []*thread
-	busyTime         time.Duration
+	nodes    []*node
+	sorter   packetSorter
+	runnable []*thread
+	busyTime time.Duration
 }
 
 func (s *simulator) scaleCost(cost time.Duration, count int) time.Duration {
@@ -79,7 +80,7 @@ func (h *host) scheduleThreads(coreCount float64) {
 			continue
 		}
 		n.receiver = thread{remaining: max(n.simulator.scaleCost(receiveCost, n.readyCount)-n.receiveCredit, 0)}
-		for _, t := range [...]*thread{&n.receiver, &n.sender, &n.overhead} {
+		for _, t := range [...]*thread{&n.receiver, &n.sender, &n.consensusThread, &n.overhead} {
 			if t.remaining > 0 {
 				h.runnable = append(h.runnable, t)
 			}
@@ -109,6 +110,7 @@ func (h *host) scheduleThreads(coreCount float64) {
 
 func (n *node) runThreads() {
 	n.sender.consumeGrant()
+	n.consensusThread.consumeGrant()
 	n.overhead.consumeGrant()
 	jobCount := 0
 	for _, t := range n.threads {

@@ -11,7 +11,7 @@ func TestWorkShrinksWhileTheCPUIsShort(t *testing.T) {
 	scenario := Scenario{
 		Seed: *firstSeed, ValidatorCount: 120, FirmCount: 60, Step: 20 * time.Millisecond,
 		Network:           Network{MinDelay: 5 * time.Millisecond, MaxDelay: 80 * time.Millisecond, Jitter: 300 * time.Millisecond, LossRate: 0.01, ValidatorMegabits: 1000},
-		ValidatorsPerHost: 40, CoresPerHost: 1, CostFactor: 2, ReportsTimerDelay: true,
+		ValidatorsPerHost: 40, CoresPerHost: 1, CostFactor: 1.45, ReportsTimerDelay: true,
 		Phases: []Phase{{Duration: 60 * time.Second, Rate: 200}}, ClientTimeout: 5 * time.Second, UsesAnyValidator: true,
 	}
 	result := runScenario(t, scenario)

@@ -64,7 +64,7 @@ type lagObservation struct {
 
 func (s *simulator) computePeakByteRate() (rate float64) {
 	for _, phase := range s.Phases {
-		rate = max(rate, (phase.Rate+phase.FloodRate)*transferBytes)
+		rate = max(rate, (phase.Rate+phase.FloodRate)*float64(s.TransferBytes))
 	}
 	return rate
 }
@@ -235,10 +235,10 @@ func (s *simulator) isSettled() bool {
 func (s *simulator) checkResult() {
 	s.sumTotals()
 	r := &s.result
-	if s.openCount > 0 {
+	if s.openCount > 0 && !s.EndsWithLoad {
 		s.reportViolation(CheckCertified, "%d of %d transfers have no outcome", s.openCount, len(s.transfers))
 	}
-	if n, name := s.findBusyState(); n != nil {
+	if n, name := s.findBusyState(); n != nil && !s.EndsWithLoad {
 		s.reportViolation(CheckBatchLifetime, "validator %d still has %s", n.ID, name)
 	}
 	if float64(r.BatchedBytes) > maxBatchedRatio*float64(r.PayloadBytes) {

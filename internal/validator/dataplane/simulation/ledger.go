@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -41,27 +42,19 @@ func (c *codeword) GetShard(index int) erasure.Shard {
 	return erasure.Shard{Header: c.header, Index: index}
 }
 
-type block struct {
-	height   uint64
-	manifest protocol.Manifest
-	// batches is parallel to manifest.
-	batches       []*batch
-	transferCount int
-	proposer      *node
-	// certifiedTime is 0 for a proposal.
-	proposedTime, certifiedTime time.Duration
-}
-
 // storage is a validator's ledger.
 type storage struct {
 	// appliedTimes has an element for each applied block.
 	appliedTimes []time.Duration
-	// A retained batch was dropped while the validator's current block lists it.
+	// A retained batch was dropped while a candidate lists it, or was in the vote record at a restart.
 	pending, retained map[*batch]bool
 	// newCodewords and storedBatches are this step's, and are published after it.
 	newCodewords  []*codeword
 	storedBatches []*batch
 	lastSequence  uint64
+	// decisions are this step's too.
+	decisions []consensus.ApplyBlock
+	votes     voteStorage
 }
 
 // GetHeight implements catchup.Host.
@@ -96,12 +89,23 @@ func (n *node) storeBatch(b *batch) *dataplane.Batch {
 }
 
 func (n *node) dropBatch(b *batch) {
-	isListed := func(in *block) bool { return in != nil && slices.Contains(in.batches, b) }
-	// As in package node, a proposer retains a manifest from the moment at which it selects it.
-	if proposal := n.simulator.round.proposal; n.pending[b] && (isListed(n.candidate) || isListed(proposal) && proposal.proposer == n) {
+	if n.pending[b] && n.isListed(b) {
 		n.retained[b] = true
 	}
 	delete(n.pending, b)
+}
+
+// loseBatches keeps only those of the vote record, as a restart does.
+func (n *node) loseBatches() {
+	retained := make(map[*batch]bool)
+	for _, manifest := range n.votes.record.Retained {
+		for _, hash := range manifest {
+			if b := n.simulator.batches[hash]; n.pending[b] || n.retained[b] {
+				retained[b] = true
+			}
+		}
+	}
+	n.pending, n.retained = make(map[*batch]bool), retained
 }
 
 // newBatch returns a batch that other validators can look up once encodeBatch has returned and the step has ended.

@@ -1,147 +1,138 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
-	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
-	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	regionCount         = 5
-	linkQueueTime       = 200 * time.Millisecond
-	packetOverheadBytes = 53
-	// socketPacketCount packets fit the receive buffer, and a message expires after sendQueueTime in the transport.
-	socketPacketCount = 3640
-	sendQueueTime     = 500 * time.Millisecond
-	maxTransitTime    = 2 * time.Second
-)
+const regionCount = 5
 
-// link is one direction of a capacity with a tail-drop queue. The zero value is unlimited.
-type link struct {
-	nanosecondsPerByte float64
-	idleTime           time.Duration
-}
+// A packet passes its sender's uplink, the uplink of the sender's subnet, the wide-area path, the downlink of the
+// recipient's subnet, and the recipient's downlink.
 
-func newLink(megabits float64) link {
-	if megabits == 0 {
-		return link{}
-	}
-	return link{nanosecondsPerByte: 8e3 / megabits}
-}
-
-// admitPackets queues count packets at now. It returns how many fit, and when the last of those leaves.
-func (l *link) admitPackets(now time.Duration, byteCount, count int) (admittedCount int, departure time.Duration) {
-	if l.nanosecondsPerByte == 0 || count == 0 {
-		return count, now
-	}
-	start, packetTime := max(l.idleTime, now), time.Duration(float64(byteCount+packetOverheadBytes)*l.nanosecondsPerByte)
-	if room := now + linkQueueTime - start; room < time.Duration(count)*packetTime {
-		count = int(max(room, 0) / packetTime)
-	}
-	l.idleTime = start + time.Duration(count)*packetTime
-	return count, l.idleTime
-}
-
-// packet is one message to one recipient or to all. Exactly one of data and fetch is set.
-type packet struct {
-	from      *node
-	byteCount int
-	data      dataplane.Message
-	fetch     *catchup.Message
-	isShard   bool
-
-	// to is nil for a broadcast, which goes to the validators in index order from firstIndex. The first
-	// admittedCount copies leave between sendTime and departure, and the others are dropped.
-	to                        *node
-	excluded                  []protocol.ValidatorID
-	firstIndex, admittedCount int
-	sendTime, departure       time.Duration
-}
-
-type receivedPacket struct {
-	*packet
-	readyTime time.Duration
+// subnet is the validators of a firm or a host, with the link that they share. That link may be unlimited.
+type subnet struct {
+	index            int
+	nodes            []*node
+	uplink, downlink link
+	// hasLAN means that packets between its members bypass the shared link.
+	hasLAN    bool
+	inTransit timingWheel
+	// merged has the packets for the uplink in this step.
+	merged []packet
+	sorter packetSorter
+	// routed has this step's packets for the subnets of each thread.
+	routed [][]packet
 }
 
 // endpoint is a validator's network interface.
 type endpoint struct {
 	region           int
+	subnet           *subnet
 	uplink, downlink link
-	// outbox has this step's packets, and inbox the previous step's unicasts.
-	outbox, inbox []*packet
-	// inTransit is indexed by the arrival step, modulo its length. lastArrivalSteps is indexed by the sender.
-	inTransit        [][]*packet
-	lastArrivalSteps []int32
+	// outbox has the packets that have passed uplink, in time order.
+	outbox    []packet
+	inTransit timingWheel
+	// lastArrivalTimes is indexed by the recipient, and is nil unless Network.IsInOrder.
+	lastArrivalTimes []time.Duration
 	// socket is in arrival order. Its first readyCount packets have passed the links.
-	socket     []receivedPacket
+	socket     []packet
 	readyCount int
 
-	receivedBytes, receivedShardBytes, droppedPacketCount int
+	sentBytes, receivedBytes, receivedShardBytes, receivedVoteBytes int
+	droppedPacketCount, droppedVoteCount                            int
 }
 
-func computeMessageBytes(message dataplane.Message) int {
-	switch message := message.(type) {
-	case *dataplane.ShardMessage:
-		return 1 + message.ComputeEncodedBytes()
-	case *dataplane.Forward:
-		byteCount := 8
-		for _, transaction := range message.Transactions {
-			byteCount += 4 + transaction.ByteCount
+func (s *simulator) createNetwork() {
+	network := &s.Network
+	if network.FirmMegabits > 0 && network.HostMegabits > 0 {
+		panic("simulation: Network has both FirmMegabits and HostMegabits, expected at most one")
+	}
+	for a := range regionCount {
+		for b := range a + 1 {
+			s.delays[a][b] = max(s.delays[a][b], s.Step)
+			s.delays[b][a] = s.delays[a][b]
 		}
-		return byteCount
 	}
-	var buffer [transport.MaxPayload]byte
-	return len(dataplane.AppendMessage(buffer[:0], message))
+	if network.FirmMegabits > 0 {
+		for _, f := range s.firms {
+			s.addSubnet(f.nodes, network.FirmMegabits, true)
+		}
+	} else {
+		for _, h := range s.hosts {
+			s.addSubnet(h.nodes, network.HostMegabits, false)
+		}
+	}
 }
 
-// sendData broadcasts if to is nil.
-func (n *node) sendData(to *node, message dataplane.Message, excluded []protocol.ValidatorID) {
-	_, isShard := message.(*dataplane.ShardMessage)
-	n.sendPacket(&packet{to: to, data: message, isShard: isShard, byteCount: computeMessageBytes(message), excluded: slices.Clone(excluded)})
+func (s *simulator) addSubnet(nodes []*node, megabits float64, hasLAN bool) {
+	network := &s.Network
+	shared, own := newLink(megabits, cmp.Or(network.SharedQueueTime, network.QueueTime)), newLink(network.ValidatorMegabits, network.QueueTime)
+	added := &subnet{
+		index: len(s.subnets), nodes: nodes, uplink: shared, downlink: shared, hasLAN: hasLAN,
+		inTransit: s.newTimingWheel(), routed: make([][]packet, s.ThreadCount),
+	}
+	s.subnets = append(s.subnets, added)
+	for _, n := range nodes {
+		n.subnet, n.uplink, n.downlink, n.inTransit = added, own, own, s.newTimingWheel()
+		if network.IsInOrder {
+			n.lastArrivalTimes = slices.Repeat([]time.Duration{s.now}, len(s.nodes))
+		}
+	}
 }
 
-func (n *node) sendPacket(p *packet) {
-	s, count, remoteCount := n.simulator, 1, 1
-	if p.to == nil {
-		count, remoteCount, p.firstIndex = len(s.nodes)-1-len(p.excluded), len(s.nodes)-len(n.firm.nodes), n.random.IntN(len(s.nodes))
-	} else if p.to.firm == n.firm {
-		remoteCount = 0
+// usesSharedLink reports whether the packets between a member of b and other pass the link of b.
+func (b *subnet) usesSharedLink(other *node) bool {
+	return b.uplink.isLimited() && (!b.hasLAN || other.subnet != b)
+}
+
+func (n *node) recordDrop(p *packet) {
+	n.droppedPacketCount++
+	if p.message.channel == transport.Consensus {
+		n.droppedVoteCount++
 	}
-	if n.sender.remaining > sendQueueTime || count <= 0 {
-		n.droppedPacketCount += count
-		return
-	}
-	p.from, p.sendTime = n, n.now+n.sender.remaining
-	n.sender.remaining += s.scaleCost(sendCost, count)
-	admittedCount, departure := n.uplink.admitPackets(n.now, p.byteCount, count)
-	admittedCount, hostDeparture := n.host.uplink.admitPackets(n.now, p.byteCount, admittedCount)
-	remoteCount = min(remoteCount, admittedCount)
-	admittedRemoteCount, firmDeparture := n.firm.uplink.admitPackets(n.now, p.byteCount, remoteCount)
-	admittedCount -= remoteCount - admittedRemoteCount
-	n.droppedPacketCount += count - admittedCount
-	p.departure, p.admittedCount = max(departure, hostDeparture, firmDeparture, n.now+n.sender.remaining), admittedCount*len(s.nodes)/count
-	p.sendTime = max(p.sendTime, p.departure-time.Duration(float64(admittedCount*p.byteCount)*n.uplink.nanosecondsPerByte))
-	if admittedCount > 0 {
+}
+
+// transmitPacket passes p to the validator's own uplink.
+func (n *node) transmitPacket(p packet) {
+	n.sentBytes += int(p.byteCount)
+	if n.uplink.passPacket(&p) {
 		n.outbox = append(n.outbox, p)
+	} else {
+		n.recordDrop(&p)
 	}
 }
 
-// collectPackets runs between two steps.
-func (s *simulator) collectPackets() {
-	s.broadcasts = s.broadcasts[:0]
-	for _, n := range s.nodes {
+// routePackets runs after the hosts, and changes only b and its members.
+func (s *simulator) routePackets(b *subnet) {
+	for index := range b.routed {
+		b.routed[index] = b.routed[index][:0]
+	}
+	b.merged = b.merged[:0]
+	// The first member changes with each step, because the last ones suffer the tail drops among simultaneous packets.
+	for offset := range b.nodes {
+		n, count := b.nodes[(s.stepIndex+offset)%len(b.nodes)], 0
 		for _, p := range n.outbox {
-			if p.to == nil {
-				s.broadcasts = append(s.broadcasts, p)
+			if !b.usesSharedLink(s.nodes[p.to]) {
+				s.routePacket(n, p)
+			} else if p.time < s.now+s.Step {
+				b.merged = append(b.merged, p)
 			} else {
-				p.to.inbox = append(p.to.inbox, p)
+				break
 			}
+			count++
 		}
-		n.outbox = n.outbox[:0]
+		n.outbox = n.outbox[:copy(n.outbox, n.outbox[count:])]
+	}
+	for _, p := range b.sorter.sortPackets(b.merged, s.now, s.Step) {
+		if from := s.nodes[p.from]; b.uplink.passPacket(&p) {
+			s.routePacket(from, p)
+		} else {
+			from.recordDrop(&p)
+		}
 	}
 }
 
@@ -150,82 +141,89 @@ func (n *node) canHear(sender *node) bool {
 	return n.isPartitioned == sender.isPartitioned && (n.isUnheard || !sender.isUnheard)
 }
 
-func (n *node) getDelay(other *node) time.Duration { return n.simulator.delays[n.region][other.region] }
+func (n *node) sharesSite(other *node) bool { return n.simulator.HasSites && n.firm == other.firm }
 
-func (n *node) routePacket(p *packet, departure time.Duration) {
-	s := n.simulator
-	// The two halves of one draw decide the loss and the jitter.
-	draw := n.randomSource.Uint64()
-	if !n.canHear(p.from) || float64(uint32(draw)) < s.Network.LossRate*(1<<32) {
-		return
+func (n *node) getDelay(other *node) time.Duration {
+	if n.sharesSite(other) {
+		return n.simulator.Step
 	}
-	arrival := departure + n.getDelay(p.from) + time.Duration((draw>>32)*uint64(s.Network.Jitter)>>32)
-	step := min(max(int((arrival+s.Step/2)/s.Step), s.stepIndex), s.stepIndex+len(n.inTransit)-1)
-	if s.Network.IsInOrder {
-		step = max(step, int(n.lastArrivalSteps[p.from.ID]))
-		n.lastArrivalSteps[p.from.ID] = int32(step)
-	}
-	bucket := &n.inTransit[step&(len(n.inTransit)-1)]
-	*bucket = append(*bucket, p)
+	return n.simulator.delays[n.region][other.region]
 }
 
-// receivePackets routes the previous step's packets, and queues those that arrive in this step.
+// routePacket applies the wide-area path.
+func (s *simulator) routePacket(from *node, p packet) {
+	to := s.nodes[p.to]
+	if !to.canHear(from) {
+		return
+	}
+	p.time += to.getDelay(from)
+	if !to.sharesSite(from) {
+		// The two halves of one draw decide the loss and the jitter.
+		draw := from.randomSource.Uint64()
+		if float64(uint32(draw)) < s.Network.LossRate*(1<<32) {
+			return
+		}
+		p.time += time.Duration((draw >> 32) * uint64(s.Network.Jitter) >> 32)
+	}
+	if from.lastArrivalTimes != nil {
+		p.time = max(p.time, from.lastArrivalTimes[p.to])
+		from.lastArrivalTimes[p.to] = p.time
+	}
+	if s.ThreadCount == 1 {
+		s.insertArrival(from, to, p)
+		return
+	}
+	routed := &from.subnet.routed[to.subnet.index%s.ThreadCount]
+	*routed = append(*routed, p)
+}
+
+func (s *simulator) insertArrival(from, to *node, p packet) {
+	if to.subnet.usesSharedLink(from) {
+		s.insertPacket(to.subnet.inTransit, p)
+	} else {
+		s.insertPacket(to.inTransit, p)
+	}
+}
+
+// distributePackets runs after routePackets, for the subnets of one thread. It passes the next step's packets through
+// their downlinks.
+func (s *simulator) distributePackets(threadIndex int) {
+	for _, b := range s.subnets {
+		for _, p := range b.routed[threadIndex] {
+			s.insertArrival(s.nodes[p.from], s.nodes[p.to], p)
+		}
+	}
+	for index := threadIndex; index < len(s.subnets); index += s.ThreadCount {
+		b := s.subnets[index]
+		for _, p := range s.takePackets(b.inTransit, 1, &b.sorter) {
+			if to := s.nodes[p.to]; b.downlink.passPacket(&p) {
+				s.insertPacket(to.inTransit, p)
+			} else {
+				to.recordDrop(&p)
+			}
+		}
+	}
+}
+
+// socketPacketCount packets fit the receive buffer.
+const socketPacketCount = 3640
+
+// receivePackets passes this step's packets through the validator's own downlink.
 func (n *node) receivePackets() {
-	s := n.simulator
-	for _, p := range s.broadcasts {
-		offset := int(n.ID) - p.firstIndex
-		if offset < 0 {
-			offset += len(s.nodes)
+	n.countReadyPackets(n.simulator.now)
+	for _, p := range n.simulator.takePackets(n.inTransit, 0, &n.host.sorter) {
+		switch {
+		case n.process == nil:
+		case n.downlink.passPacket(&p) && n.readyCount < socketPacketCount:
+			n.socket = append(n.socket, p)
+		default:
+			n.recordDrop(&p)
 		}
-		if _, isExcluded := slices.BinarySearch(p.excluded, n.ID); !isExcluded && p.from != n && offset < p.admittedCount {
-			n.routePacket(p, p.sendTime+(p.departure-p.sendTime)*time.Duration(offset)/time.Duration(p.admittedCount))
-		}
 	}
-	for _, p := range n.inbox {
-		n.routePacket(p, p.departure)
-	}
-	bucket := &n.inTransit[s.stepIndex&(len(n.inTransit)-1)]
-	for _, p := range *bucket {
-		n.admitPacket(p)
-	}
-	clear(*bucket)
-	n.inbox, *bucket = n.inbox[:0], (*bucket)[:0]
-	for n.readyCount < len(n.socket) && n.socket[n.readyCount].readyTime < s.now+s.Step {
+}
+
+func (n *node) countReadyPackets(end time.Duration) {
+	for n.readyCount < len(n.socket) && n.socket[n.readyCount].time < end {
 		n.readyCount++
 	}
-}
-
-func (n *node) admitPacket(p *packet) {
-	now, count := n.simulator.now, 1
-	var firmDeparture time.Duration
-	if p.from.firm != n.firm {
-		count, firmDeparture = n.firm.downlink.admitPackets(now, p.byteCount, count)
-	}
-	count, hostDeparture := n.host.downlink.admitPackets(now, p.byteCount, count)
-	count, departure := n.downlink.admitPackets(now, p.byteCount, count)
-	if count == 0 || n.readyCount >= socketPacketCount || n.process == nil {
-		n.droppedPacketCount++
-		return
-	}
-	n.receivedBytes += p.byteCount
-	if p.isShard {
-		n.receivedShardBytes += p.byteCount
-	}
-	n.socket = append(n.socket, receivedPacket{p, max(firmDeparture, hostDeparture, departure)})
-}
-
-// readSocket handles as many packets as the receive thread has CPU time for.
-func (n *node) readSocket() {
-	cost := n.simulator.scaleCost(receiveCost, 1)
-	n.receiveCredit += n.receiver.granted
-	count := min(n.readyCount, max(int(n.receiveCredit/cost), 0))
-	n.receiveCredit -= time.Duration(count) * cost
-	for _, p := range n.socket[:count] {
-		if p.fetch != nil {
-			n.handleCatchUpEvent(catchup.MessageReceived{From: p.from.ID, Message: p.fetch})
-		} else {
-			n.receiveData(p.from, p.data)
-		}
-	}
-	n.socket, n.readyCount = slices.Delete(n.socket, 0, count), n.readyCount-count
 }

@@ -8,18 +8,17 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
 	jobsPerWorker = 4
-	// The transport sends at linkShare of a validator's link. It is taken to know that, and no link that is shared.
-	linkShare = 0.9
 	// maxTicksPerSlice timer events in one time slice show a deadline that does not advance.
 	maxTicksPerSlice = 10_000
 )
 
-// node is one validator. During a step it changes only itself, its host and its firm's links.
+// node is one validator. During a step it changes only itself and its host.
 type node struct {
 	protocol.Validator
 	simulator    *simulator
@@ -38,11 +37,12 @@ type node struct {
 	proposedHeight uint64
 
 	endpoint
+	reachability
 	storage
 	observation
 	// The receiver reads the socket, the sender writes it, and overhead is the work that delays nothing but others.
-	receiver, sender, overhead thread
-	receiveCredit              time.Duration
+	receiver, sender, consensusThread, overhead thread
+	receiveCredit                               time.Duration
 	// process is nil while the validator is killed.
 	*process
 }
@@ -55,6 +55,7 @@ type process struct {
 	workers []thread
 	// received is reused for each message.
 	received dataplane.MessageReceived
+	messenger
 	voter
 
 	fetchIDs    map[protocol.Hash]catchup.FetchID
@@ -64,18 +65,34 @@ type process struct {
 
 func (n *node) isRunning() bool { return n.process != nil && !n.isPaused }
 
+// isBooting reports that only consensus and the transport run yet.
+func (n *node) isBooting() bool { return n.core == nil }
+
 func (n *node) startProcess() {
 	s := n.simulator
 	n.now = s.now
-	n.pending, n.retained = make(map[*batch]bool), make(map[*batch]bool)
+	n.loseBatches()
 	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
 	n.workers = make([]thread, max(int(s.CoresPerHost)/s.ValidatorsPerHost, 1))
+	n.startTransport()
+	n.startConsensus()
+	if n.now >= 0 {
+		n.startDataPlane()
+	}
+}
+
+func (n *node) startDataPlane() {
+	s := n.simulator
+	n.now = s.now
 	n.core = dataplane.New(dataplane.Config{
 		OpenCodeword: n.openCodeword,
 		WorkerCount:  jobsPerWorker * len(n.workers), FirstSequence: uint64(n.now.Microseconds()) + 1,
 		Head: n.describeHead(), Random: n.random,
 	}, n.now)
-	n.catchUp = catchup.NewCore(catchup.Config{Host: n, Random: n.random, MaxReads: 2})
+	n.catchUp = catchup.NewCore(catchup.Config{
+		Host: n, Random: n.random, MaxReads: 2, GetLinkRate: n.scheduler.GetRate,
+		GetBroadcastBytes: func() int { return n.scheduler.GetQueuedBytes(transport.Data) },
+	})
 	var siblings []protocol.ValidatorID
 	for _, sibling := range n.firm.nodes {
 		if sibling != n {
@@ -85,18 +102,43 @@ func (n *node) startProcess() {
 	n.handleCatchUpEvent(catchup.FirmsChanged{Firms: s.firmIDs, Self: n.ID, Siblings: siblings})
 	n.handleCatchUpEvent(catchup.SyncStarted{})
 	n.handleEvent(dataplane.ValidatorsChanged{Snapshot: s.snapshot, Self: n.ID, IsMember: true})
+	if s.HasSites {
+		n.handleEvent(n.describeSites())
+	}
+}
+
+func (n *node) describeSites() dataplane.SitesChanged {
+	sites := dataplane.SitesChanged{Site: n.firm.site}
+	for _, other := range n.simulator.nodes {
+		if other != n {
+			sites.Peers = append(sites.Peers, dataplane.SitePeer{ID: other.ID, Site: other.firm.site})
+		}
+	}
+	return sites
 }
 
 func (n *node) killProcess() {
 	n.process, n.socket, n.readyCount = nil, nil, 0
-	n.receiver, n.sender, n.overhead = thread{}, thread{}, thread{}
+	n.receiver, n.sender, n.consensusThread, n.overhead = thread{}, thread{}, thread{}, thread{}
 }
 
 func (n *node) runTimeSlice(start time.Duration) {
 	n.now = max(n.now, start)
 	n.readSocket()
 	n.runThreads()
-	n.followConsensus()
+	n.sendTime = max(n.sendTime, start+n.sender.remaining)
+	for _, c := range n.candidates {
+		n.advanceCandidate(c)
+	}
+	n.runConsensus(start + timeSlice)
+	if !n.isBooting() {
+		n.runTimers(start)
+	}
+	n.sendPackets(start + timeSlice)
+}
+
+// runTimers runs those of the data plane and of catch-up, in the time slice from start.
+func (n *node) runTimers(start time.Duration) {
 	if n.attack != nil {
 		n.attack.runDueMoves()
 	}
@@ -105,9 +147,12 @@ func (n *node) runTimeSlice(start time.Duration) {
 		if min(deadline, catchUpDeadline) >= start+timeSlice {
 			return
 		}
-		if n.now = max(n.now, min(deadline, catchUpDeadline)); deadline < catchUpDeadline {
+		// The transport would coalesce a message with its copy from the next timer.
+		n.now = max(n.now, min(deadline, catchUpDeadline))
+		n.sendPackets(n.now)
+		if deadline < catchUpDeadline {
 			n.reportLag()
-			n.handleEvent(dataplane.Tick{LinkRate: linkShare * n.simulator.Network.ValidatorMegabits * 1e6 / 8, Delay: n.computeTimerDelay()})
+			n.handleEvent(dataplane.Tick{LinkRate: float64(n.scheduler.GetRate()), Delay: n.computeTimerDelay()})
 		} else {
 			n.handleCatchUpEvent(catchup.TimerExpired{})
 		}
@@ -129,6 +174,9 @@ func (n *node) receiveData(from *node, message dataplane.Message) {
 
 // handleEvent must not be called by an action of the same Core, whose action list it would overwrite.
 func (n *node) handleEvent(event dataplane.Event) {
+	if n.isBooting() {
+		return
+	}
 	for _, action := range n.core.Handle(n.now, event) {
 		n.performAction(action)
 	}
@@ -138,11 +186,11 @@ func (n *node) performAction(action dataplane.Action) {
 	s := n.simulator
 	switch action := action.(type) {
 	case dataplane.Send:
-		n.sendFiltered(s.nodes[action.To], action.Message, nil)
+		n.sendFiltered([]protocol.ValidatorID{action.To}, action.Message)
 	case dataplane.Broadcast:
-		n.sendFiltered(nil, action.Message, nil)
+		n.sendFiltered(s.idsByStake, action.Message)
 	case dataplane.Multicast:
-		n.sendFiltered(nil, action.Message, n.listOthersExcept(action.To))
+		n.sendFiltered(action.To, action.Message)
 	case *dataplane.BuildBatch:
 		n.startJob(s.scaleCost(signatureCost+decodeCost, len(action.Transactions)), func() { n.handleEvent(n.buildBatch(action)) })
 	case *dataplane.ValidateBatch:
@@ -167,24 +215,11 @@ func (n *node) performAction(action dataplane.Action) {
 	}
 }
 
-// listOthersExcept returns the sorted IDs of the other validators that are not in recipients.
-func (n *node) listOthersExcept(recipients []protocol.ValidatorID) (ids []protocol.ValidatorID) {
-	if len(recipients) == len(n.simulator.nodes)-1 {
-		return nil
-	}
-	for _, other := range n.simulator.nodes {
-		if other != n && !slices.Contains(recipients, other.ID) {
-			ids = append(ids, other.ID)
-		}
-	}
-	return ids
-}
-
-func (n *node) sendFiltered(to *node, message dataplane.Message, excluded []protocol.ValidatorID) {
+func (n *node) sendFiltered(recipients []protocol.ValidatorID, message dataplane.Message) {
 	if n.attack != nil {
-		n.attack.sendAltered(to, message, excluded)
+		n.attack.sendAltered(recipients, message)
 	} else {
-		n.sendData(to, message, excluded)
+		n.multicastData(recipients, message)
 	}
 }
 

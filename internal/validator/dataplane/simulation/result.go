@@ -23,14 +23,16 @@ type Result struct {
 	UsualP99 time.Duration
 	// LastLagTime is the last at which a running validator was laggingBlockCount blocks behind.
 	LastLagTime time.Duration
-	// BlockTimes has the certification time of each block that holds a new transfer.
-	BlockTimes       []time.Duration
-	ExtraPeriodCount int
+	// CertificateTimes has the time of each block, and BlockTimes that of each that holds a new transfer.
+	CertificateTimes, BlockTimes []time.Duration
+	ExtraPeriodCount             int
+	// DroppedVoteCount counts the consensus packets that a full queue dropped.
+	DroppedVoteCount int
 	// RefusalCount counts the refusals of dataplane.Core.CheckAdmission.
 	RefusalCount int
-	// PayloadBytes were certified. BatchedBytes were broadcast by honest batchers, and ReceivedBytes is the
-	// mean of the honest validators.
-	PayloadBytes, BatchedBytes, ReceivedBytes int
+	// PayloadBytes were certified. BatchedBytes were broadcast by honest batchers, and ReceivedBytes, of the data plane and
+	// catch-up, and ReceivedVoteBytes, of consensus, are means of the honest validators.
+	PayloadBytes, BatchedBytes, ReceivedBytes, ReceivedVoteBytes int
 	// Counters sums the last processes of the honest validators.
 	Counters dataplane.Counters
 
@@ -52,6 +54,9 @@ type Second struct {
 	Sender                                                      dataplane.Statistics
 	UnvalidatedBytes, WaitingBytes, SenderCount, LaggingCount   int
 	DroppedPacketCount, FetchedBatchCount, RetriedTransferCount int
+	DroppedVoteCount, ExtraPeriodCount                          int
+	// SentBytes is the mean of the validators, and SendRate the median of their pacers.
+	SentBytes, SendRate int
 	// BusyShare is the hosts' mean CPU use.
 	BusyShare float64
 }
@@ -119,16 +124,33 @@ func (r *Result) ComputeLongestGap(start, end time.Duration) (gap time.Duration)
 	return max(gap, end-start)
 }
 
+// ComputeResumptionTime returns the time from faultEnd to the next certificate, or an hour if none follows.
+func (r *Result) ComputeResumptionTime(faultEnd time.Duration) time.Duration {
+	if index, _ := slices.BinarySearch(r.CertificateTimes, faultEnd); index < len(r.CertificateTimes) {
+		return r.CertificateTimes[index] - faultEnd
+	}
+	return unresolved
+}
+
 // FormatTimeline returns a table with a row for each second. Bytes are in thousands, and times in milliseconds.
 func (r *Result) FormatTimeline() string {
 	var table strings.Builder
-	table.WriteString("second offered certified   p99 height cpu% unvalidated capacity   load   rate  flight quorum  base delivery unlisted senders  waiting lagging  dropped fetched retried\n")
+	table.WriteString("second offered certified   p99 height cpu% unvalidated capacity   load   rate  flight quorum  base delivery unlisted senders  waiting lagging  dropped fetched retried   sent  pacer lost_votes periods\n")
 	for index, row := range r.Timeline {
 		s := &row.Sender
-		fmt.Fprintf(&table, "%6d %7d %9d %5d %6d %4.0f %11d %8.0f %6.0f %6.0f %7d %6d %5d %8.2f %8d %7d %8d %7d %8d %7d %7d\n",
+		fmt.Fprintf(&table, "%6d %7d %9d %5d %6d %4.0f %11d %8.0f %6.0f %6.0f %7d %6d %5d %8.2f %8d %7d %8d %7d %8d %7d %7d %6d %6d %10d %7d\n",
 			index, row.OfferedCount, row.CertifiedCount, row.P99.Milliseconds(), row.Height, 100*row.BusyShare, row.UnvalidatedBytes/1000,
 			s.Capacity/1000, s.Load/1000, s.OwnRate/1000, s.FlightBytes/1000, s.QuorumDelay.Milliseconds(), s.BaseDelay.Milliseconds(), s.DeliveryRatio, s.UnlistedBytes/1000,
-			row.SenderCount, row.WaitingBytes/1000, row.LaggingCount, row.DroppedPacketCount, row.FetchedBatchCount, row.RetriedTransferCount)
+			row.SenderCount, row.WaitingBytes/1000, row.LaggingCount, row.DroppedPacketCount, row.FetchedBatchCount, row.RetriedTransferCount,
+			row.SentBytes/1000, row.SendRate/1000, row.DroppedVoteCount, row.ExtraPeriodCount)
 	}
 	return table.String()
+}
+
+// FormatSummary returns the totals of the run in one line.
+func (r *Result) FormatSummary() string {
+	payloadBytes := float64(r.PayloadBytes)
+	return fmt.Sprintf("extra periods %d, dropped votes %d, refusals %d; for each payload byte %.2f batched, %.2f received and %.2f of consensus; violations %v",
+		r.ExtraPeriodCount, r.DroppedVoteCount, r.RefusalCount, float64(r.BatchedBytes)/payloadBytes, float64(r.ReceivedBytes)/payloadBytes,
+		float64(r.ReceivedVoteBytes)/payloadBytes, r.Violations)
 }

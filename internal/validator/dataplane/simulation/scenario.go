@@ -1,5 +1,5 @@
-// Package simulation runs the production dataplane.Core and catchup.Core of many validators in virtual time, from
-// a seed, under CPU and link budgets. Consensus, cryptography, the ledger and the clients are models.
+// Package simulation runs the production consensus.Core, dataplane.Core, catchup.Core and transport.Scheduler of many
+// validators in virtual time, from a seed, under CPU and link budgets. Cryptography, the ledger and the clients are models.
 // journal/data-plane-simulation.md has the method and its limits.
 package simulation
 
@@ -9,6 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// These are the defaults of Scenario.
 const (
 	roundInterval = 2 * time.Second
 	transferBytes = 500
@@ -20,9 +21,16 @@ type Scenario struct {
 	ValidatorCount, FirmCount int
 	// FirstFirmStakeFactor, unless it is 0, multiplies the stake of firm 0 and leaves it as many validators.
 	FirstFirmStakeFactor float64
-	// Step is the resolution of packet arrivals, and a multiple of 5 ms.
+	// HasEqualFirms gives each firm as many validators. Otherwise their number follows its stake.
+	HasEqualFirms bool
+	// HasSites makes each firm a site, whose packets have no loss or jitter, and a delay of one Step.
+	HasSites bool
+	// RoundInterval and TransferBytes, a mean, have defaults for 0.
+	RoundInterval time.Duration
+	TransferBytes int
+	// Step is the least delay of a packet, and a multiple of 5 ms. A longer one runs faster.
 	Step time.Duration
-	// ThreadCount threads run the hosts. With Network.FirmMegabits, one does.
+	// ThreadCount threads run the hosts.
 	ThreadCount int
 	// OmitsUnusedEntries saves the memory of the entry index in validators that are neither gateways nor batchers.
 	OmitsUnusedEntries bool
@@ -38,6 +46,8 @@ type Scenario struct {
 	VoteDelay time.Duration
 
 	Phases []Phase
+	// EndsWithLoad saves the time after the load, and omits the checks of the final state.
+	EndsWithLoad bool
 	// ClientTimeout is the time without an outcome after which a client also submits to another validator.
 	ClientTimeout time.Duration
 	// RetriesOnHost makes it do so at any validator of its gateway's host, like the lab's basic client.
@@ -54,8 +64,11 @@ type Network struct {
 	// IsInOrder keeps jitter from reordering the packets between two validators.
 	IsInOrder bool
 	LossRate  float64
-	// FirmMegabits limits a firm's traffic with other firms.
+	// FirmMegabits limits a firm's traffic with other firms. It excludes HostMegabits.
 	ValidatorMegabits, HostMegabits, FirmMegabits float64
+	// QueueTime is the depth of each link's tail-drop queue, or 0 for 200 ms. SharedQueueTime, unless it is 0, replaces it
+	// for the links of hosts and firms.
+	QueueTime, SharedQueueTime time.Duration
 }
 
 // Phase is a period of Poisson arrivals. Firm 0 sends FloodRate on top of its part of Rate. Both are in transfers a second.

@@ -3,12 +3,13 @@ package simulation
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	consensussimulation "github.com/dovetail-clearing/dovetail/internal/testtools/simulation"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -18,7 +19,12 @@ const (
 	stakeExponent = 0.85
 	// After the load, every transfer must have its outcome and every queue must be empty within settleTimeout.
 	settleTimeout = 90 * time.Second
+	// Consensus runs alone for bootTime before time 0, in which it completes its restart procedure and finds its schedule.
+	bootTime = 12 * time.Second
 )
+
+// toClock converts a time of the scenario for consensus and the transport, whose clocks are never negative.
+func toClock(now time.Duration) time.Duration { return now + bootTime }
 
 // simulator alternates two phases. In a step, the hosts run independently, because a packet takes at least one
 // step. Between two steps, one thread runs the models that all validators share.
@@ -35,12 +41,14 @@ type simulator struct {
 	firmIDs    []protocol.FirmID // by validator
 	totalStake uint64
 	delays     [regionCount][regionCount]time.Duration
-	broadcasts []*packet
+	subnets    []*subnet
+	// idsByStake is in descending order.
+	idsByStake []protocol.ValidatorID
+	consortium consensussimulation.Consortium
 
 	codewords map[erasure.ID]*codeword
 	batches   map[protocol.Hash]*batch
 	chain     []*block
-	round     round
 	faults    []*activeFault
 	clients
 	checker
@@ -51,9 +59,11 @@ type simulator struct {
 func Run(scenario Scenario) *Result { return newSimulator(scenario).run() }
 
 func newSimulator(scenario Scenario) *simulator {
+	scenario.ThreadCount = max(scenario.ThreadCount, 1)
+	scenario.RoundInterval, scenario.TransferBytes = cmp.Or(scenario.RoundInterval, roundInterval), cmp.Or(scenario.TransferBytes, transferBytes)
 	s := &simulator{
 		Scenario: scenario, random: rand.New(rand.NewPCG(scenario.Seed, 0)), snapshot: new(protocol.Snapshot),
-		codewords: make(map[erasure.ID]*codeword), batches: make(map[protocol.Hash]*batch), round: round{startTime: roundInterval},
+		codewords: make(map[erasure.ID]*codeword), batches: make(map[protocol.Hash]*batch), now: -bootTime,
 	}
 	for a := range regionCount {
 		s.delays[a][a] = s.Network.MinDelay
@@ -63,9 +73,12 @@ func newSimulator(scenario Scenario) *simulator {
 		}
 	}
 	for range (s.ValidatorCount + s.ValidatorsPerHost - 1) / s.ValidatorsPerHost {
-		s.hosts = append(s.hosts, &host{uplink: newLink(s.Network.HostMegabits), downlink: newLink(s.Network.HostMegabits)})
+		s.hosts = append(s.hosts, new(host))
 	}
 	s.createFirms()
+	s.sortNodesByStake()
+	s.createNetwork()
+	s.createConsortium()
 	s.createClients()
 	s.createFaults()
 	s.addFallbacks()
@@ -84,8 +97,11 @@ func (s *simulator) createFirms() {
 	for index := range s.FirmCount {
 		weight := math.Pow(float64(index+1), -stakeExponent) / totalWeight
 		cumulativeWeight += weight
-		f := &firm{uplink: newLink(s.Network.FirmMegabits), downlink: newLink(s.Network.FirmMegabits)}
+		f := &firm{site: strconv.Itoa(index)}
 		count := index + 1 + int(math.Round(cumulativeWeight*float64(s.ValidatorCount-s.FirmCount))) - len(s.nodes)
+		if s.HasEqualFirms {
+			count = (index+1)*s.ValidatorCount/s.FirmCount - len(s.nodes)
+		}
 		if index == 0 {
 			weight *= cmp.Or(s.FirstFirmStakeFactor, 1)
 		}
@@ -101,12 +117,9 @@ func (s *simulator) addNode(f *firm, stake uint64) {
 	n := &node{
 		Validator: protocol.Validator{ID: protocol.ValidatorID(id), Firm: protocol.FirmID(len(s.firms)), Stake: stake},
 		simulator: s, host: s.hosts[id%len(s.hosts)], firm: f, randomSource: rand.NewPCG(s.random.Uint64(), s.random.Uint64()),
-		endpoint: endpoint{
-			region: s.random.IntN(regionCount), uplink: newLink(s.Network.ValidatorMegabits), downlink: newLink(s.Network.ValidatorMegabits),
-			inTransit: make([][]*packet, 1<<bits.Len(uint(maxTransitTime/s.Step))), lastArrivalSteps: make([]int32, s.ValidatorCount),
-		},
+		endpoint: endpoint{region: s.random.IntN(regionCount)},
 	}
-	if s.Network.FirmMegabits > 0 {
+	if s.Network.FirmMegabits > 0 || s.HasSites {
 		n.region = len(s.firms) % regionCount
 	}
 	n.random = rand.New(n.randomSource)
@@ -116,18 +129,23 @@ func (s *simulator) addNode(f *firm, stake uint64) {
 }
 
 func (s *simulator) run() *Result {
+	for s.now < 0 {
+		s.runStep()
+	}
+	for _, n := range s.nodes {
+		n.startDataPlane()
+	}
+	s.totals, s.busyTime = s.sumCounters()
 	for loadEnd := s.computeLoadEnd(); s.now < loadEnd+settleTimeout; {
 		s.applyFaults()
+		s.recordConnectivity()
 		s.runClients()
-		s.advanceConsensus()
-		s.collectPackets()
-		s.runHosts()
-		s.publishBatches()
-		s.now, s.stepIndex = s.now+s.Step, s.stepIndex+1
+		s.runStep()
 		if s.now%sampleInterval == 0 {
+			s.updateReachability()
 			s.sampleNodes()
 		}
-		if s.now >= loadEnd && s.now%time.Second == 0 && s.isSettled() {
+		if s.now >= loadEnd && s.now%time.Second == 0 && (s.EndsWithLoad || s.isSettled()) {
 			break
 		}
 	}
@@ -136,11 +154,20 @@ func (s *simulator) run() *Result {
 	return &s.result
 }
 
-func (s *simulator) runHosts() {
-	if s.ThreadCount <= 1 || s.Network.FirmMegabits > 0 {
-		// The first host changes with each step, because the last ones suffer a shared link's tail drops.
-		for offset := range s.hosts {
-			s.runHost(s.hosts[(s.stepIndex+offset)%len(s.hosts)])
+func (s *simulator) runStep() {
+	s.runInParallel(len(s.hosts), func(index int) { s.runHost(s.hosts[index]) })
+	s.runInParallel(len(s.subnets), func(index int) { s.routePackets(s.subnets[index]) })
+	s.runInParallel(s.ThreadCount, s.distributePackets)
+	s.publishBatches()
+	s.publishBlocks()
+	s.now, s.stepIndex = s.now+s.Step, s.stepIndex+1
+}
+
+// runInParallel calls run with each index below count.
+func (s *simulator) runInParallel(count int, run func(index int)) {
+	if s.ThreadCount == 1 {
+		for index := range count {
+			run(index)
 		}
 		return
 	}
@@ -148,8 +175,8 @@ func (s *simulator) runHosts() {
 	var nextIndex atomic.Int64
 	for range s.ThreadCount {
 		group.Go(func() {
-			for index := nextIndex.Add(1) - 1; int(index) < len(s.hosts); index = nextIndex.Add(1) - 1 {
-				s.runHost(s.hosts[index])
+			for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
+				run(index)
 			}
 		})
 	}
@@ -157,14 +184,17 @@ func (s *simulator) runHosts() {
 }
 
 func (s *simulator) runHost(h *host) {
-	for offset := range h.nodes {
-		h.nodes[(s.stepIndex+offset)%len(h.nodes)].receivePackets()
+	for _, n := range h.nodes {
+		n.receivePackets()
 	}
-	for elapsed := time.Duration(0); elapsed < s.Step; elapsed += timeSlice {
+	for start := s.now; start < s.now+s.Step; start += timeSlice {
+		for _, n := range h.nodes {
+			n.countReadyPackets(start + timeSlice)
+		}
 		h.scheduleThreads(s.CoresPerHost)
 		for _, n := range h.nodes {
 			if n.isRunning() {
-				n.runTimeSlice(s.now + elapsed)
+				n.runTimeSlice(start)
 			}
 		}
 	}

@@ -33,9 +33,7 @@ func newSharedHostScenario(t *testing.T) Scenario {
 
 func runStudy(t *testing.T, scenario Scenario) *Result {
 	result := Run(scenario)
-	t.Logf("\n%s\n%+v\nextra periods %d, refusals %d, batched %.3f and received %.3f bytes for each payload byte, violations %v",
-		result.FormatTimeline(), result.Counters, result.ExtraPeriodCount, result.RefusalCount,
-		float64(result.BatchedBytes)/float64(result.PayloadBytes), float64(result.ReceivedBytes)/float64(result.PayloadBytes), result.Violations)
+	t.Logf("\n%s\n%+v\n%s", result.FormatTimeline(), result.Counters, result.FormatSummary())
 	return result
 }
 
