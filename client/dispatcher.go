@@ -41,6 +41,7 @@ type dispatcher struct {
 	// lastFailureTime is the latest at which one of the firm's own validators was marked as slow.
 	lastFailureTime time.Time
 
+	timing      probeTiming
 	head        ledgerHead
 	latency     latencyFloor
 	hedgeBudget float64
@@ -76,9 +77,9 @@ func (i *item) isDone() bool { return i.pendingCount == 0 || i.submission.isAban
 func (i *item) getEncoded() []byte { return i.submission.transactions[i.index].Encoded }
 
 func newDispatcher(c *Client, fallbacks []Endpoint) *dispatcher {
-	d := &dispatcher{client: c, wake: make(chan struct{}, 1), hedgeBudget: initialHedgeBudget}
+	d := &dispatcher{client: c, wake: make(chan struct{}, 1), hedgeBudget: initialHedgeBudget, timing: defaultProbeTiming}
 	for index, endpoint := range slices.Concat(c.endpoints, fallbacks) {
-		d.validators = append(d.validators, &validator{Endpoint: endpoint, index: index, isFallback: index >= len(c.endpoints), window: maxWindowBytes})
+		d.validators = append(d.validators, &validator{Endpoint: endpoint, index: index, isFallback: index >= len(c.endpoints), window: maxWindowBytes, timing: &d.timing})
 	}
 	return d
 }
@@ -102,7 +103,7 @@ func (d *dispatcher) addSubmission(s *submission) {
 	}
 	if !d.isRunning {
 		d.isRunning = true
-		go d.run()
+		go d.run(d.timing.checkInterval)
 	} else if wasEmpty || d.queuedBytes >= fullRequestBytes {
 		sendSignal(d.wake)
 	}
@@ -131,10 +132,10 @@ func (d *dispatcher) finishItem(done *item, reporter *attempt) {
 }
 
 // run sends requests and probes until every item is done.
-func (d *dispatcher) run() {
-	timer := time.NewTimer(checkInterval)
+func (d *dispatcher) run(firstCheckDelay time.Duration) {
+	timer := time.NewTimer(firstCheckDelay)
 	defer timer.Stop()
-	for checkTime := time.Now().Add(checkInterval); ; {
+	for checkTime := time.Now().Add(firstCheckDelay); ; {
 		d.client.mutex.Lock()
 		if d.itemCount == 0 {
 			d.isRunning, d.deferred, d.queuedBytes = false, nil, 0
@@ -144,7 +145,8 @@ func (d *dispatcher) run() {
 		}
 		now := time.Now()
 		if !now.Before(checkTime) {
-			checkTime = now.Add(checkInterval)
+			d.timing = d.head.selectProbeTiming()
+			checkTime = now.Add(d.timing.checkInterval)
 			d.checkValidators(now)
 		}
 		d.sendAssignedItems(now)

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// checkInterval is the time between two searches for late requests, and between two probes of a validator in use.
+	// checkInterval is the longest time between two searches for late requests, and between two probes of a validator in use.
 	checkInterval = 250 * time.Millisecond
 	// standbyInterval is the time between two probes of another validator while all requests make progress.
 	standbyInterval = time.Second
@@ -27,6 +27,23 @@ const (
 	minInclusionAge, maxInclusionAge = 1250 * time.Millisecond, 2500 * time.Millisecond
 	latencyWindow                    = 30 * time.Second
 )
+
+// probeTiming decides how soon a frozen validator is noticed.
+type probeTiming struct {
+	checkInterval time.Duration
+	// A validator is silent once a probe has had no answer for minSilence plus two round trips.
+	minSilence time.Duration
+}
+
+// At short rounds, the default detection would be half of a delayed transfer's latency. An overloaded network has
+// longer rounds, so its slow answers cause no further hedges.
+var (
+	defaultProbeTiming    = probeTiming{checkInterval: checkInterval, minSilence: 400 * time.Millisecond}
+	shortRoundProbeTiming = probeTiming{checkInterval: 100 * time.Millisecond, minSilence: 250 * time.Millisecond}
+)
+
+// maxShortRound is the longest observed time between blocks that selects shortRoundProbeTiming.
+const maxShortRound = 500 * time.Millisecond
 
 // latencyFloor is the lowest latency of a transfer in the current and the previous latencyWindow.
 type latencyFloor struct {
@@ -108,6 +125,17 @@ func (h *ledgerHead) observeHeight(height uint64, firstTime time.Time) {
 	for len(h.observations) > 1 && firstTime.Sub(h.observations[1].time) > maxLagTime {
 		h.observations = h.observations[1:]
 	}
+}
+
+func (h *ledgerHead) selectProbeTiming() probeTiming {
+	if len(h.observations) < 2 {
+		return defaultProbeTiming
+	}
+	first, last := h.observations[0], h.observations[len(h.observations)-1]
+	if last.time.Sub(first.time).Seconds()/float64(last.height-first.height) > maxShortRound.Seconds() {
+		return defaultProbeTiming
+	}
+	return shortRoundProbeTiming
 }
 
 // isAheadOf reports whether a validator that had height at probeTime lags.

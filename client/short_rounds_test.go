@@ -17,13 +17,23 @@ func TestLagWithinBlockSpreadIsNoFailureAtShortRounds(t *testing.T) {
 	})
 }
 
+func TestFrozenValidatorIsLeftSoonerAtShortRounds(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < shortRoundInterval; offset += 60 * time.Millisecond {
+		runModelAtInterval(t, 2, 0, shortRoundInterval, func(t *testing.T, m *model) {
+			m.schedule(4*time.Second+offset, func() { m.validators[0].isFrozen = true })
+			// The model drops a frozen validator's queue, so a transfer waits for two cutoffs and one round. The detection takes two more.
+			expectAtMost(t, "latency", m.sendLoad(100, 7*time.Second), 2*modelCutoff+3*shortRoundInterval+modelRoundTrip)
+		})
+	}
+}
+
 func TestClientLeavesFailedValidatorsAtShortRounds(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		fail       func(*modelValidator)
 		maxLatency time.Duration
 	}{
-		"frozen":  {func(v *modelValidator) { v.isFrozen = true }, 2500 * time.Millisecond},
 		"mute":    {func(v *modelValidator) { v.isMute = true }, 3 * time.Second},
 		"lagging": {func(v *modelValidator) { v.lagBlocks = 24 }, 3500 * time.Millisecond},
 		"cut off": {func(v *modelValidator) { v.isCutOff = true }, 3500 * time.Millisecond},

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// A validator is silent once a probe has had no answer for minSilence plus two round trips.
-	minSilence = 400 * time.Millisecond
 	// slowPeriod is the time for which other validators are preferred after a failure.
 	slowPeriod = 5 * time.Second
 	// undeliveredPeriod replaces it for a validator that answers and delivers nothing, which may seem to have recovered while it has nothing to deliver.
@@ -29,7 +27,8 @@ type validator struct {
 	Endpoint
 	index      int
 	isFallback bool
-	attempts   list.List // of *attempt, oldest first
+	timing     *probeTiming // the dispatcher's
+	attempts   list.List    // of *attempt, oldest first
 	// assigned has deferred items and hedges. Each check of the validators replaces it.
 	assigned []*item
 
@@ -59,7 +58,7 @@ func (v *validator) isPaused(now time.Time) bool { return now.Before(v.resumeTim
 func (v *validator) isHealthy(now time.Time) bool { return !v.isDown && !now.Before(v.slowUntil) }
 
 func (v *validator) isSilent(now time.Time) bool {
-	limit := minSilence + 2*v.roundTrip
+	limit := v.timing.minSilence + 2*v.roundTrip
 	return !v.probeTime.IsZero() && now.Sub(v.probeTime) > limit && now.Sub(v.lastAnswerTime) > limit
 }
 
