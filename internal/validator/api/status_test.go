@@ -11,9 +11,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-func TestBlockLimitsArePendingUntilTheirEpoch(t *testing.T) {
-	f := newFixture(t)
-	action := protocol.Action{Type: protocol.ActionSetBlockLimits, BlockLimits: protocol.BlockLimits{Bytes: 1 << 20, BatchCount: 64}}
+// commitGovernance commits a block in which the first proposal settles, with action.
+func (f *fixture) commitGovernance(action protocol.Action) {
 	governance := protocol.Governance{Proposal: protocol.Proposal{Expiry: farExpiry, Actions: []protocol.Action{action}}}
 	for firm, secrets := range f.secrets.Firms {
 		governance.Approvals = append(governance.Approvals, protocol.Approval{
@@ -22,6 +21,11 @@ func TestBlockLimitsArePendingUntilTheirEpoch(t *testing.T) {
 	}
 	operation := &protocol.Operation{ID: f.newID(), Kind: protocol.OperationGovernance, Payload: codec.Encode(&governance)}
 	f.commitBlock(f.signUnchecked(&protocol.Transaction{Expiry: farExpiry, Operation: operation}, f.secrets.Firms[0].Administration))
+}
+
+func TestBlockLimitsArePendingUntilTheirEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.commitGovernance(protocol.Action{Type: protocol.ActionSetBlockLimits, BlockLimits: protocol.BlockLimits{Bytes: 1 << 20, BatchCount: 64}})
 	listChanges := func() (changes string) {
 		for _, change := range decodeReply[client.Registry](f, f.get("/v1/registry")).PendingChanges {
 			changes += fmt.Sprint(change.FirstHeight, " ", change.Description)
