@@ -51,6 +51,8 @@ type connection struct {
 	reader *http2.Framer
 	// wake tells the writing goroutine that there is output.
 	wake chan struct{}
+	// windowUpdated ends the coalescingDelay, because the client may be waiting for a WINDOW_UPDATE.
+	windowUpdated chan struct{}
 
 	mutex sync.Mutex
 	// drained is signaled when output shrinks, and when the connection closes.
@@ -87,7 +89,7 @@ type receiveWindow struct {
 func newConnection(server *Server, socket net.Conn, input io.Reader) *connection {
 	c := &connection{
 		server: server, socket: socket, input: input, reader: http2.NewFramer(nil, input), wake: make(chan struct{}, 1), streams: make(map[uint32]*stream),
-		idleTime: time.Now(), sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes,
+		windowUpdated: make(chan struct{}, 1), idleTime: time.Now(), sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes,
 	}
 	c.drained.L, c.writer, c.encoder = &c.mutex, http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
 	c.reader.ReadMetaHeaders, c.reader.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), uint32(server.maxHeaderBytes)
@@ -259,6 +261,10 @@ func (c *connection) applyData(target *stream, frame *http2.DataFrame) (err erro
 func (c *connection) consumeBytes(id uint32, window *receiveWindow, byteCount int) {
 	if window.consumedBytes += byteCount; window.consumedBytes >= windowUpdateBytes {
 		_ = c.writer.WriteWindowUpdate(id, uint32(window.consumedBytes))
+		select {
+		case c.windowUpdated <- struct{}{}:
+		default:
+		}
 		window.usedBytes, window.consumedBytes = window.usedBytes-window.consumedBytes, 0
 		c.wakeWriter()
 	}

@@ -60,7 +60,10 @@ func (c *connection) writeFrames() {
 				return
 			}
 			if isBusy && len(chunk) < maxFrameBytes {
-				time.Sleep(coalescingDelay)
+				select {
+				case <-time.After(coalescingDelay):
+				case <-c.windowUpdated:
+				}
 			}
 		case isFinished:
 			if socket, canCloseWrite := c.socket.(interface{ CloseWrite() error }); canCloseWrite {
