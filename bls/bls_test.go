@@ -272,3 +272,28 @@ func TestRelatedKeysLeaveAnAggregateValid(t *testing.T) {
 		}
 	}
 }
+
+func TestYCoordinateNeverChangesTheDecodedSignature(t *testing.T) {
+	key := DeriveKey([32]byte{1})
+	var encodings []protocol.BLSSignature
+	coordinates := []YCoordinate{{}, {0xff}}
+	for _, signer := range []*SecretKey{key, key.Negate(), DeriveKey([32]byte{2})} {
+		encoded := signer.Sign(protocol.Hash{1})
+		decoded, err := DecompressSignature(encoded)
+		if err != nil {
+			t.Fatal(err)
+		}
+		withoutFlag := encoded
+		withoutFlag[0] &^= 0x80
+		encodings, coordinates = append(encodings, encoded, withoutFlag), append(coordinates, decoded.GetY())
+	}
+	for _, encoded := range append(encodings, protocol.BLSSignature{}, protocol.BLSSignature{0xc0}) {
+		expected, expectedErr := DecompressSignature(encoded)
+		for _, y := range coordinates {
+			actual, err := DecompressSignatureWithY(encoded, y)
+			if (err == nil) != (expectedErr == nil) || err == nil && *actual != *expected {
+				t.Errorf("%x with y %x decodes to %v, %v; expected %v, %v", encoded, y, actual, err, expected, expectedErr)
+			}
+		}
+	}
+}

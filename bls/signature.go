@@ -3,6 +3,7 @@ package bls
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 
 	blst "github.com/supranational/blst/bindings/go"
 
@@ -24,6 +25,25 @@ func DecompressSignature(encoded protocol.BLSSignature) (*Signature, error) {
 	}
 	if signature.isIdentity() {
 		return nil, fmt.Errorf("%w: point is the identity", ErrInvalidSignature)
+	}
+	return signature, nil
+}
+
+// YCoordinate is the half of a signature that compression omits. Computing it takes 15 µs, and checking it under 1 µs.
+type YCoordinate [48]byte
+
+// GetY returns the argument of DecompressSignatureWithY.
+func (s *Signature) GetY() YCoordinate { return YCoordinate(s.point.Serialize()[len(YCoordinate{}):]) }
+
+// DecompressSignatureWithY has the result of DecompressSignature for every y, and is fast if y is that of the signature.
+func DecompressSignatureWithY(encoded protocol.BLSSignature, y YCoordinate) (*Signature, error) {
+	const flagBits = 0xe0
+	uncompressed := slices.Concat(encoded[:], y[:])
+	uncompressed[0] &^= flagBits
+	signature := new(Signature)
+	// Deserialize checks that the point is on the curve.
+	if signature.point.Deserialize(uncompressed) == nil || signature.isIdentity() || signature.Compress() != encoded {
+		return DecompressSignature(encoded)
 	}
 	return signature, nil
 }

@@ -126,7 +126,7 @@ var rulesByVersion = []Rules{
 		LastActionType:                ActionSetRoundInterval,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
 		BaseEntryLimit:                1 << 19, // 2 s of 250,000 transfers/s
-		ConsensusMessageFormat:        1,
+		ConsensusMessageFormat:        2,
 		RequiresKeyProofs:             true,
 		FirmWork:                      64,
 		SharedWork:                    1000,

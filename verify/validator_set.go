@@ -17,6 +17,8 @@ type ValidatorSet struct {
 	indexes    []int16    // by validator ID: the index in snapshot.Validators, or -1
 	voteKeys   []*lazyKey // parallel to snapshot.Validators
 	totalKey   func() (*bls.PublicKey, error)
+	// getKeyGroups returns one element for each keyGroupSize validators.
+	getKeyGroups func() []keyGroup
 	// hasSummedKeys is false before the first call of SumVoteKeys.
 	hasSummedKeys atomic.Bool
 }
@@ -57,8 +59,9 @@ func NewValidatorSet(network protocol.Network, snapshot *protocol.Snapshot, prev
 		set.voteKeys[index] = previous.reuseVoteKey(&validators[index])
 	}
 	set.totalKey = sync.OnceValues(func() (*bls.PublicKey, error) {
-		return set.sumSelectedKeys(func(protocol.ValidatorID) bool { return true })
+		return set.sumSelectedKeys(set.Validators(), func(protocol.ValidatorID) bool { return true })
 	})
+	set.getKeyGroups = sync.OnceValue(func() []keyGroup { return make([]keyGroup, (len(validators)+keyGroupSize-1)/keyGroupSize) })
 	return set, nil
 }
 
@@ -133,39 +136,4 @@ func (s *ValidatorSet) SumStake(signers protocol.Bitmap) (uint64, error) {
 		stake += validator.Stake
 	}
 	return stake, nil
-}
-
-// SumVoteKeys returns the aggregate BLS key of the members in signers. Each key is decompressed once, in about 40 µs.
-// From the second call on, it subtracts a minority from the sum of all keys, which a receipt would not use again.
-func (s *ValidatorSet) SumVoteKeys(signers protocol.Bitmap) (*bls.PublicKey, error) {
-	signerCount := 0
-	for range signers.All() {
-		signerCount++
-	}
-	if isFirstCall := !s.hasSummedKeys.Swap(true); isFirstCall || 2*signerCount <= s.Len() {
-		return s.sumSelectedKeys(signers.Contains)
-	}
-	total, err := s.totalKey()
-	if err != nil {
-		return nil, err
-	}
-	absent, err := s.sumSelectedKeys(func(id protocol.ValidatorID) bool { return !signers.Contains(id) })
-	if err != nil {
-		return nil, err
-	}
-	return total.Subtract(absent), nil
-}
-
-func (s *ValidatorSet) sumSelectedKeys(isSelected func(protocol.ValidatorID) bool) (*bls.PublicKey, error) {
-	keys := make([]*bls.PublicKey, 0, s.Len()/2)
-	for index := range s.snapshot.Validators {
-		if id := s.snapshot.Validators[index].ID; isSelected(id) {
-			key, err := s.GetVoteKey(id)
-			if err != nil {
-				return nil, err
-			}
-			keys = append(keys, key)
-		}
-	}
-	return bls.SumPublicKeys(keys), nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
@@ -110,6 +111,12 @@ func (m *model) VerifySignature(id protocol.ValidatorID, digest protocol.Hash, s
 	return m.GetValidator(id) != nil && signature == m.computeSignature(id, digest)
 }
 
+func (m *model) VerifySignatures(digest protocol.Hash, votes []protocol.CommitteeSignature) bool {
+	return !slices.ContainsFunc(votes, func(vote protocol.CommitteeSignature) bool {
+		return !m.VerifySignature(vote.Validator, digest, vote.Signature)
+	})
+}
+
 func (m *model) computeVote(id protocol.ValidatorID, digest protocol.Hash) uint64 {
 	if original, isNegated := m.snapshot.negatedKeys[id]; isNegated {
 		return -m.computeVote(original, digest)
@@ -126,6 +133,13 @@ func (m *model) DecodeVote(signature protocol.BLSSignature) consensus.DecodedVot
 		return tag
 	}
 	return nil
+}
+
+// ComputeY returns any value but zero, so that messages have the format that real ones have.
+func (m *model) ComputeY(protocol.BLSSignature) bls.YCoordinate { return bls.YCoordinate{1} }
+
+func (m *model) DecodeVoteWithY(signature protocol.BLSSignature, _ bls.YCoordinate) consensus.DecodedVote {
+	return m.DecodeVote(signature)
 }
 
 func (m *model) AggregateVotes(votes []consensus.DecodedVote) protocol.BLSSignature {

@@ -26,7 +26,8 @@ func BenchmarkProfiles(b *testing.B) {
 		name           string
 		links          Links
 		intervalMillis uint32
-	}{{"wan", WANLinks, 2000}, {"jitter", JitterLinks, 2000}, {"slow", SlowLinks, 2000}, {"fast", WANLinks, 500}, {"loaded", WANLinks, 2000}}
+	}{{"wan", WANLinks, 2000}, {"jitter", JitterLinks, 2000}, {"slow", SlowLinks, 2000}, {"fast", WANLinks, 500}, {"loaded", WANLinks, 2000},
+		{"instant-wan", WANLinks, 250}, {"instant-jitter", JitterLinks, 250}}
 	for _, profile := range profiles {
 		for behavior := range behaviorCount {
 			b.Run(profile.name+"/"+behavior.String(), func(b *testing.B) {
@@ -37,6 +38,9 @@ func BenchmarkProfiles(b *testing.B) {
 					scenario.Costs.Execution, scenario.Costs.HasLongTail = 100*millisecond, true
 				}
 				scenario.IsEncoded, scenario.ManifestLength = true, 80
+				if profile.intervalMillis == 250 {
+					scenario.Parameters.EpochRounds, scenario.Costs.Execution, scenario.ManifestLength = 120, 4*millisecond, 8
+				}
 				scenario.HealthyRounds, scenario.HealthyTimeout = warmupRounds+*profileRounds, time.Hour
 				scenario.SetBehavior(behavior, scenario.SelectStake(0, 0.3)...)
 				result := Run(scenario)

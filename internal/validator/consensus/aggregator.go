@@ -35,10 +35,9 @@ type pooledVote struct {
 	signature DecodedVote
 }
 
-// addVote stores the unverified first vote of e's sender. It returns nil if the signature is malformed.
-func (c *Core) addVote(pool *votePool, e MessageReceived, key groupKey, signature protocol.BLSSignature) *voteGroup {
+// addVote stores the unverified first vote of e's sender. It returns nil if decoded is nil, for a malformed signature.
+func (c *Core) addVote(pool *votePool, e MessageReceived, key groupKey, decoded DecodedVote) *voteGroup {
 	epoch := c.current.epoch
-	decoded := epoch.DecodeVote(signature)
 	if decoded == nil {
 		c.rejectSigner(e.From)
 		return nil
@@ -168,7 +167,7 @@ func (c *Core) handleBlockVote(e MessageReceived, m *BlockVote) {
 	if !isCommit && r.hasCurrentLock() {
 		return
 	}
-	group := c.addVote(pool, e, groupKey{block: m.Block}, m.Signature)
+	group := c.addVote(pool, e, groupKey{block: m.Block}, r.epoch.DecodeVoteWithY(m.Signature, m.SignatureY))
 	if group == nil || !r.epoch.isQuorum(group.stake) {
 		return
 	}
@@ -209,7 +208,7 @@ func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 		}
 		c.removeVote(pool.groupsByKey[groupKey{lockRank: first.LockRank}], e.From)
 	}
-	if c.addVote(pool, e, groupKey{lockRank: m.LockRank}, m.Signature) == nil {
+	if c.addVote(pool, e, groupKey{lockRank: m.LockRank}, r.epoch.DecodeVote(m.Signature)) == nil {
 		return
 	}
 	isEnough := func(stake uint64) bool {

@@ -1,7 +1,6 @@
 package consensus_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,7 +114,7 @@ func TestUnconfirmedClockDatesNoBlockAndIsNotReported(t *testing.T) {
 	f.receive(1, &consensus.StatusRequest{IsReaction: true})
 	f.wait(time.Second)
 	expectSent[*consensus.PrepareVote](f, false, "with an unconfirmed clock")
-	if slices.ContainsFunc(f.actions, func(action consensus.Action) bool { _, isBuild := action.(consensus.BuildBlock); return isBuild }) {
+	if f.hasBuildAction() {
 		t.Error("a block is built with an unconfirmed clock")
 	}
 	if reply := listSent[*consensus.StatusReply](f)[0]; reply.Time != 0 {

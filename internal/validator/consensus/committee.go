@@ -30,7 +30,25 @@ type committeeStep struct {
 type tally struct {
 	block protocol.Hash
 	seats uint32
-	votes []protocol.CommitteeSignature
+	// votes have verified signatures. Those of unverified wait until the seats reach the threshold, because a batch costs
+	// less. Their links have authenticated the senders, so only a certificate needs the signatures.
+	votes      []protocol.CommitteeSignature
+	unverified []unverifiedVote
+}
+
+type unverifiedVote struct {
+	*CommitteeVote
+	seatCount uint32
+}
+
+func (s *committeeStep) ensureTally(block protocol.Hash) *tally {
+	for _, t := range s.tallies {
+		if t.block == block {
+			return t
+		}
+	}
+	s.tallies = append(s.tallies, &tally{block: block})
+	return s.tallies[len(s.tallies)-1]
 }
 
 // selectsAggregator reports whether any of seats is an aggregator's.
@@ -161,8 +179,12 @@ func (c *Core) handleCommitteeVote(e MessageReceived, m *CommitteeVote) {
 
 // acceptCommitteeVote verifies and counts m, which its signer sent, unless it adds nothing.
 func (c *Core) acceptCommitteeVote(r *round, m *CommitteeVote) {
-	p := r.period
-	if previous := p.steps[m.Step].votes[m.Validator]; previous != nil {
+	p, step := r.period, &r.period.steps[m.Step]
+	if previous := step.votes[m.Validator]; previous != nil && previous.Signature != m.Signature {
+		// One of the two is invalid, or they are evidence.
+		c.verifyTally(r, step, step.ensureTally(previous.Priority.Block))
+	}
+	if previous := step.votes[m.Validator]; previous != nil {
 		if previous.Priority.Block != m.Priority.Block {
 			c.handleEvidence(m.Validator, &Evidence{previous, m})
 		}
@@ -179,8 +201,6 @@ func (c *Core) acceptCommitteeVote(r *round, m *CommitteeVote) {
 		c.recordFailure(m.Validator)
 	case !isNeeded:
 		c.addAggregator(r, m.Validator)
-	case !r.epoch.VerifySignature(m.Validator, m.Digest(c.network), m.Signature):
-		c.recordFailure(m.Validator)
 	case c.acceptPriority(r, m.Validator, &m.Priority):
 		c.countCommitteeVote(r, m, seats)
 	}
@@ -202,24 +222,45 @@ func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
 	if block := r.findBlock(vote.Priority.Block); block != nil {
 		block.addHolder(vote.Validator)
 	}
-	index := slices.IndexFunc(step.tallies, func(t *tally) bool { return t.block == vote.Priority.Block })
-	if index < 0 {
-		index = len(step.tallies)
-		step.tallies = append(step.tallies, &tally{block: vote.Priority.Block})
-	}
-	t := step.tallies[index]
+	t := step.ensureTally(vote.Priority.Block)
 	if t.seats >= c.parameters.CommitteeThreshold {
 		return
 	}
 	if step.seatCount += seats.Count; vote.Step == protocol.MaxCommitteeStep-1 && step.seatCount >= c.parameters.CommitteeThreshold {
 		p.splitAt = cmp.Or(p.splitAt, c.now)
 	}
-	t.votes = append(t.votes, vote.CommitteeSignature)
-	if t.seats += seats.Count; t.seats >= c.parameters.CommitteeThreshold {
+	t.unverified, t.seats = append(t.unverified, unverifiedVote{vote, seats.Count}), t.seats+seats.Count
+	if t.seats < c.parameters.CommitteeThreshold {
+		return
+	}
+	c.verifyTally(r, step, t)
+	if t.seats >= c.parameters.CommitteeThreshold {
 		slices.SortFunc(t.votes, func(a, b protocol.CommitteeSignature) int { return int(a.Validator) - int(b.Validator) })
 		quorum := protocol.CommitteeQuorum{Period: p.Period, Step: vote.Step, Votes: t.votes}
 		c.addCommitteeQuorum(r, &CommitteeQuorum{Round: r.number, Parent: r.parentHash, Block: t.block, Quorum: quorum})
 	}
+}
+
+// verifyTally verifies the remaining signatures of t, and removes the votes with invalid ones from step.
+func (c *Core) verifyTally(r *round, step *committeeStep, t *tally) {
+	if len(t.unverified) == 0 {
+		return
+	}
+	digest, signatures := t.unverified[0].Digest(c.network), make([]protocol.CommitteeSignature, len(t.unverified))
+	for index, vote := range t.unverified {
+		signatures[index] = vote.CommitteeSignature
+	}
+	areAllValid := r.epoch.VerifySignatures(digest, signatures)
+	for _, vote := range t.unverified {
+		if areAllValid || r.epoch.VerifySignature(vote.Validator, digest, vote.Signature) {
+			t.votes = append(t.votes, vote.CommitteeSignature)
+			continue
+		}
+		t.seats, step.seatCount = t.seats-vote.seatCount, step.seatCount-vote.seatCount
+		delete(step.votes, vote.Validator)
+		c.recordFailure(vote.Validator)
+	}
+	t.unverified = nil
 }
 
 // recordSplit counts the periods whose step 0 votes name several blocks.
@@ -298,10 +339,10 @@ func (c *Core) verifyCommitteeQuorum(r *round, m *CommitteeQuorum) bool {
 			return false
 		}
 		seats := r.epoch.VerifySeats(vote.Validator, draw, vote.Proof)
-		if seats.Count == 0 || !r.epoch.VerifySignature(vote.Validator, digest, vote.Signature) {
+		if seats.Count == 0 {
 			return false
 		}
 		seatCount += seats.Count
 	}
-	return seatCount >= c.parameters.CommitteeThreshold
+	return seatCount >= c.parameters.CommitteeThreshold && r.epoch.VerifySignatures(digest, quorum.Votes)
 }

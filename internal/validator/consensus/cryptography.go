@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/validator/beacon"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/sortition"
@@ -37,10 +38,16 @@ type Cryptography interface {
 
 	Sign(digest protocol.Hash) protocol.Signature
 	VerifySignature(id protocol.ValidatorID, digest protocol.Hash, signature protocol.Signature) bool
+	// VerifySignatures reports whether VerifySignature accepts each of votes, at a lower cost.
+	VerifySignatures(digest protocol.Hash, votes []protocol.CommitteeSignature) bool
 
 	SignVote(digest protocol.Hash) protocol.BLSSignature
 	// DecodeVote returns nil if signature is malformed or the identity.
 	DecodeVote(signature protocol.BLSSignature) DecodedVote
+	// ComputeY returns the argument with which DecodeVoteWithY is fast for the local signature.
+	ComputeY(signature protocol.BLSSignature) bls.YCoordinate
+	// DecodeVoteWithY has the result of DecodeVote for every y.
+	DecodeVoteWithY(signature protocol.BLSSignature, y bls.YCoordinate) DecodedVote
 	AggregateVotes(votes []DecodedVote) protocol.BLSSignature
 	// VerifyAggregate reports whether the signers of aggregate signed digest, whatever their stake.
 	VerifyAggregate(digest protocol.Hash, aggregate *protocol.StakeQuorum) bool

@@ -151,6 +151,13 @@ func (f *fixture) takeActions() (actions []consensus.Action) {
 	return actions
 }
 
+func (f *fixture) hasBuildAction() bool {
+	return slices.ContainsFunc(f.actions, func(action consensus.Action) bool {
+		_, isBuild := action.(consensus.BuildBlock)
+		return isBuild
+	})
+}
+
 // listSent returns the messages of type M that the accumulated actions send.
 func listSent[M consensus.Message](f *fixture) (messages []M) {
 	for _, action := range f.actions {

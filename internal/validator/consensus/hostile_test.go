@@ -183,7 +183,7 @@ func TestMillionDistinctRoundPeriodsUseBoundedMemory(t *testing.T) {
 	expectSent[*consensus.PrepareVote](f, true, "after the flood")
 }
 
-// FuzzMessage checks that each message has one encoding, and that a voting core survives any message.
+// FuzzMessage checks that each message has one encoding in its format, and that a voting core survives any message.
 func FuzzMessage(f *testing.F) {
 	source := newVotingFixture(f, 4)
 	proposal := source.buildProposal(initialWall)
@@ -200,13 +200,14 @@ func FuzzMessage(f *testing.F) {
 		&consensus.SeedShares{Signatures: make([]protocol.BLSSignature, 2)}, &consensus.Seed{}, &consensus.StatusReply{ElapsedTime: 1},
 	} {
 		f.Add(consensus.EncodeMessage(message))
+		f.Add(consensus.EncodeMessageUnder(protocol.GetLatestVersion().Rules(), message))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message, err := consensus.DecodeMessage(data)
 		if err != nil {
 			return
 		}
-		if encoded := consensus.EncodeMessage(message); !bytes.Equal(encoded, data) {
+		if encoded := consensus.EncodeMessageUnder(&protocol.Rules{ConsensusMessageFormat: data[0]}, message); !bytes.Equal(encoded, data) {
 			t.Fatalf("%x is encoded again as %x", data, encoded)
 		}
 		target := newVotingFixture(t, 4)

@@ -92,6 +92,19 @@ func (k *Keyring) VerifySignature(id protocol.ValidatorID, digest protocol.Hash,
 	return validator != nil && signature.Verify(validator.Keys.Signing, digest, signed)
 }
 
+// VerifySignatures implements Cryptography.
+func (k *Keyring) VerifySignatures(digest protocol.Hash, votes []protocol.CommitteeSignature) bool {
+	items := make([]signature.Item, len(votes))
+	for index, vote := range votes {
+		validator := k.set.Get(vote.Validator)
+		if validator == nil {
+			return false
+		}
+		items[index] = signature.Item{Key: validator.Keys.Signing, Digest: digest, Signature: vote.Signature}
+	}
+	return signature.VerifyBatch(items)
+}
+
 // SignVote implements Cryptography.
 func (k *Keyring) SignVote(digest protocol.Hash) protocol.BLSSignature {
 	return k.secrets.BLS.Sign(digest)
@@ -99,7 +112,21 @@ func (k *Keyring) SignVote(digest protocol.Hash) protocol.BLSSignature {
 
 // DecodeVote implements Cryptography.
 func (k *Keyring) DecodeVote(encoded protocol.BLSSignature) DecodedVote {
+	return k.DecodeVoteWithY(encoded, bls.YCoordinate{})
+}
+
+// ComputeY implements Cryptography.
+func (k *Keyring) ComputeY(encoded protocol.BLSSignature) bls.YCoordinate {
 	decoded, err := bls.DecompressSignature(encoded)
+	if err != nil {
+		return bls.YCoordinate{}
+	}
+	return decoded.GetY()
+}
+
+// DecodeVoteWithY implements Cryptography.
+func (k *Keyring) DecodeVoteWithY(encoded protocol.BLSSignature, y bls.YCoordinate) DecodedVote {
+	decoded, err := bls.DecompressSignatureWithY(encoded, y)
 	if err != nil {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -16,6 +17,8 @@ type BlockVote struct {
 	Signature protocol.BLSSignature
 	// IsResend asks a receiver that holds a later quorum to send it.
 	IsResend bool
+	// SignatureY is an unsigned hint that saves the aggregator the decompression of Signature. It needs format 2.
+	SignatureY bls.YCoordinate
 }
 
 // Code implements codec.Message.

@@ -14,7 +14,7 @@ import (
 // above x seats with probability e^-x.
 const (
 	rankUnit = 1000
-	// runnerUpRank is the rank from which a proposer sends no body unless the better proposals fail.
+	// runnerUpRank is the rank from which a proposer sends no body, and in period 0 nothing, unless the better proposals fail.
 	runnerUpRank = 5 * rankUnit
 )
 
@@ -22,11 +22,15 @@ const (
 // the batch has reached no proposer, they all do.
 const maxCensoringBlocks = 4
 
+// maxCopiedProposalBytes fits one datagram on an ordinary path.
+const maxCopiedProposalBytes = 1400
+
 // proposerState is the local validator's secret part in a period.
 type proposerState struct {
 	hasDrawn   bool
 	proof      protocol.VRFProof
 	seats      Seats
+	rank       uint64
 	isBuilding bool
 	// candidate is nil until the priority is broadcast.
 	candidate   *candidate
@@ -85,6 +89,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 	if !own.hasDrawn {
 		own.hasDrawn = true
 		own.proof, own.seats = r.epoch.DrawSeats(r.buildDraw(sortition.RoleProposer, p.Period, 0))
+		own.rank = c.estimateRank(sortition.Priority(c.network, own.seats.Result, own.seats.Count))
 	}
 	switch {
 	case own.seats.Count == 0:
@@ -92,6 +97,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 		if block := r.ensureBlock(r.lock.Block); block.body != nil {
 			c.propose(r, block)
 		}
+	case p.Period == 0 && !own.isBuilding && own.rank >= runnerUpRank && !c.needsRunnersUp(r):
 	case !own.isBuilding && c.clock.isConfirmed():
 		own.isBuilding = true
 		c.emit(BuildBlock{
@@ -129,14 +135,21 @@ func (c *Core) propose(r *round, block *blockState) {
 		c.emit(Broadcast{message})
 		return
 	}
-	c.broadcastWithCopies(message)
-	c.broadcastOwnBody(r)
+	c.emit(Broadcast{message})
+	// A proposal includes its priority, so it is the better copy unless it needs several datagrams.
+	if proposal := c.broadcastOwnBody(r); len(EncodeMessage(proposal)) <= maxCopiedProposalBytes {
+		c.scheduleCopies(Broadcast{proposal})
+	} else {
+		c.scheduleCopies(Broadcast{message})
+	}
 }
 
-func (c *Core) broadcastOwnBody(r *round) {
+func (c *Core) broadcastOwnBody(r *round) *Proposal {
 	own := &r.period.proposer
 	own.hasSentBody = true
-	c.emit(Broadcast{&Proposal{Priority: *own.candidate.message, Body: r.buildBody(own.candidate.block)}})
+	proposal := &Proposal{Priority: *own.candidate.message, Body: r.buildBody(own.candidate.block)}
+	c.emit(Broadcast{proposal})
+	return proposal
 }
 
 func (r *round) buildBody(block *blockState) Body {
@@ -203,10 +216,14 @@ func (c *Core) acceptPriority(r *round, from protocol.ValidatorID, m *Priority) 
 	return true
 }
 
+func (c *Core) estimateRank(priority protocol.Hash) uint64 {
+	return uint64(binary.BigEndian.Uint32(priority[:])) * uint64(c.parameters.ProposerSeats) * rankUnit >> 32
+}
+
 func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate {
 	p := r.period
 	added := &candidate{message: message, priority: sortition.Priority(c.network, seats.Result, seats.Count), block: r.ensureBlock(message.Block)}
-	added.rank = uint64(binary.BigEndian.Uint32(added.priority[:])) * uint64(c.parameters.ProposerSeats) * rankUnit >> 32
+	added.rank = c.estimateRank(added.priority)
 	added.block.addHolder(message.Proposer)
 	index, _ := slices.BinarySearchFunc(p.candidates, added, func(a, b *candidate) int { return bytes.Compare(a.priority[:], b.priority[:]) })
 	p.candidates = slices.Insert(p.candidates, index, added)
@@ -339,11 +356,11 @@ func (c *Core) isCandidateRejected(r *round, candidate *candidate) bool {
 		block.body != nil && (block.body.Header.Proposer != message.Proposer || block.body.Header.Period != message.Period))
 }
 
-// verifyRunnersUp verifies the deferred priorities if the better ones are absent or unusable.
-func (c *Core) verifyRunnersUp(r *round) {
+// needsRunnersUp reports whether the better proposals are absent or unusable.
+func (c *Core) needsRunnersUp(r *round) bool {
 	p := r.period
-	if len(p.runnersUp) == 0 || !c.pollTimer(p.start+p.timers.priority/2) {
-		return
+	if !c.pollTimer(p.start + p.timers.priority/2) {
+		return false
 	}
 	for _, candidate := range p.candidates {
 		if candidate.rank >= runnerUpRank || c.isCandidateRejected(r, candidate) || !r.isJustified(candidate.block) {
@@ -351,8 +368,17 @@ func (c *Core) verifyRunnersUp(r *round) {
 		}
 		isUsable := candidate.block.validity == validityValid && !candidate.block.omitsOverdueBatch
 		if isUsable || !c.pollTimer(p.getFallbackTime()) {
-			return
+			return false
 		}
+	}
+	return true
+}
+
+// verifyRunnersUp verifies the deferred priorities once they are needed.
+func (c *Core) verifyRunnersUp(r *round) {
+	p := r.period
+	if len(p.runnersUp) == 0 || !c.needsRunnersUp(r) {
+		return
 	}
 	for _, message := range p.runnersUp {
 		c.acceptPriority(r, message.Proposer, message)
@@ -362,7 +388,9 @@ func (c *Core) verifyRunnersUp(r *round) {
 
 // getFallbackTime returns the time from which a worse proposal is made ready for step 1, in case the
 // best one is withheld.
-func (p *period) getFallbackTime() time.Duration { return p.getStepStart(0) + p.timers.step/4 }
+func (p *period) getFallbackTime() time.Duration {
+	return p.getStepStart(0) + (p.timers.step-p.timers.stepAdvance)/4
+}
 
 // obtainBestProposals pulls and validates proposals in priority order, as far as a committee could need
 // them. It does not depend on the local committee seat.

@@ -249,14 +249,14 @@ func (c *Core) startTimers(r *round) bool {
 func (c *Core) startPeriodTimer(p *period) {
 	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now)+p.timers.validation)
 	p.extension = c.extension.computeExtension(p.Period, p.timers)
-	p.resendAt = max(p.getStepStart(1), c.now)
+	p.resendAt = max(p.getStepStart(0)+p.timers.step, c.now)
 }
 
 // extendPeriod gives the stake vote that follows a quorum its full time.
 func (c *Core) extendPeriod(p *period) { c.setTimer(&p.end, p.timers.stakeVote) }
 
 func (p *period) getStepStart(step uint8) time.Duration {
-	return p.start + p.timers.priority + time.Duration(step)*p.timers.step
+	return p.start + p.timers.priority + max(time.Duration(step)*p.timers.step-p.timers.stepAdvance, 0)
 }
 
 // hasReachedStep reports whether a quorum of step counts. One of step 0 always does: it cannot exist

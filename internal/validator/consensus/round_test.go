@@ -8,6 +8,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/sortition"
 )
 
 func TestVotesWaitForDurableRecord(t *testing.T) {
@@ -204,5 +205,38 @@ func TestCommitQuorumFromFarAheadDecidesItsRound(t *testing.T) {
 	}
 	if !slices.ContainsFunc(listSent[*consensus.Request](f), func(request *consensus.Request) bool { return request.Block == block }) {
 		t.Error("the decided block was not requested")
+	}
+}
+
+func TestCommitteeVotesWithInvalidSignaturesFormNoQuorum(t *testing.T) {
+	f, votes, _ := newSplitFixture(t)
+	for _, vote := range votes[10:] {
+		vote.Signature[0]++
+	}
+	f.receiveCommitteeVotes(votes)
+	expectSent[*consensus.PrepareVote](f, false, "on 10 valid votes")
+}
+
+func TestRunnerUpBuildsOnlyWithoutABetterProposal(t *testing.T) {
+	for _, hasBetterProposal := range []bool{true, false} {
+		f := newVotingFixture(t, 20)
+		isRunnerUp := func(id int) (isRunnerUp, hasSeats bool) {
+			_, seats := f.drawSeats(id, sortition.RoleProposer, 0)
+			return sortition.Priority(f.config.Network, seats.Result, seats.Count)[0] >= 256/4, seats.Count > 0
+		}
+		f.hasNoSeats = false
+		for isLate, hasSeats := false, false; !isLate || !hasSeats; isLate, hasSeats = isRunnerUp(0) {
+			f.takeActions()
+			f.applyBlock()
+		}
+		for id := 1; id < 20 && hasBetterProposal; id++ {
+			if isLate, _ := isRunnerUp(id); !isLate {
+				f.receive(id, f.buildProposalFrom(id, f.readClocks().Wall))
+			}
+		}
+		f.wait(time.Second)
+		if isBuilt := f.hasBuildAction(); isBuilt == hasBetterProposal {
+			t.Errorf("a block is built: %t, with a better proposal: %t", isBuilt, hasBetterProposal)
+		}
 	}
 }

@@ -92,12 +92,12 @@ func (c *Core) signVote(vote *ownVote) {
 	targets := slices.Clone(p.aggregators)
 	switch vote {
 	case &p.prepare:
-		message := &PrepareVote{fields}
-		message.Signature = r.epoch.SignVote(message.Digest(c.network))
+		message := &PrepareVote{BlockVote: fields}
+		r.epoch.signBlockVote(&message.BlockVote, message.Digest(c.network))
 		vote.message = message
 	case &p.commit:
-		message := &CommitVote{fields}
-		message.Signature = r.epoch.SignVote(message.Digest(c.network))
+		message := &CommitVote{BlockVote: fields}
+		r.epoch.signBlockVote(&message.BlockVote, message.Digest(c.network))
 		vote.message = message
 	case &p.timeout:
 		message := &TimeoutVote{RoundPeriod: p.RoundPeriod, LockRank: vote.lockRank, Validator: fields.Validator, Lock: r.lock}
@@ -112,6 +112,13 @@ func (c *Core) signVote(vote *ownVote) {
 		c.send(r.epoch, vote.message, p.route.takeTargets(r.epoch, p.RoundPeriod)...)
 	} else {
 		c.sendToAggregators(r.epoch, vote.message, targets...)
+	}
+}
+
+func (e *epochState) signBlockVote(vote *BlockVote, digest protocol.Hash) {
+	vote.Signature = e.SignVote(digest)
+	if e.rules.ConsensusMessageFormat >= extendedFormat {
+		vote.SignatureY = e.ComputeY(vote.Signature)
 	}
 }
 

@@ -44,6 +44,8 @@ type timing struct {
 // periodTimers are set on entry to a period. Only shortenTimers changes them.
 type periodTimers struct {
 	priority, step, stakeVote time.Duration
+	// stepAdvance is the time by which step 0 is shorter than step.
+	stepAdvance time.Duration
 	// validation is the time from the first priority until the period may end without a committee quorum.
 	validation time.Duration
 }
@@ -98,6 +100,10 @@ func (t *timing) computeTimers(period uint32, roundTrip time.Duration) periodTim
 	}
 	timers := periodTimers{priority: priority, step: step, validation: max(4*step, minValidationTimeout)}
 	timers.stakeVote = timers.validation
+	if period == 0 && !t.contention.IsContended() {
+		// In short rounds a split decides the longest waits. In long ones, step 0 also needs time to execute a large block.
+		timers.stepAdvance = max(step-max(delay, t.interval/3), 0)
+	}
 	if period > 0 {
 		// Validators enter a later period up to one message delay apart.
 		timers.priority = 2 * delay
