@@ -33,6 +33,7 @@ func TestVoteDigestsAreDistinct(t *testing.T) {
 		}
 		for _, digest := range []Hash{
 			network.DigestPrepare(round, period, hash), network.DigestCommit(round, period, hash), network.DigestTimeout(round, period, uint32(hash[0])),
+			network.DigestPrepareOnParent(round, period, Hash{}, hash), network.DigestPrepareOnParent(round, period, hash, Hash{}),
 			network.DigestPriority(round, period, Hash{}, hash), network.DigestPriority(round, period, hash, Hash{}),
 			network.DigestCommitteeVote(round, period, 0, Hash{}, hash), network.DigestCommitteeVote(round, period, 1, Hash{}, hash), network.DigestCommitteeVote(round, period, 0, hash, Hash{}),
 		} {

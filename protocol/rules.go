@@ -47,6 +47,8 @@ type Rules struct {
 	// CommitsStateTable makes the state hash and checkpoints cover the rows of the state table. Without it they cover only its
 	// counters, as balances.
 	CommitsStateTable bool
+	// PreparesEarly makes a prepare vote name the block's parent. In short rounds it may then precede the parent's certificate.
+	PreparesEarly bool
 	// CommitsRoundInterval gives a header its RoundIntervalMillis.
 	CommitsRoundInterval bool
 }
@@ -143,6 +145,7 @@ var rulesByVersion = []Rules{
 		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000},
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 		StoresRefillAtChange:          true,
+		PreparesEarly:                 true,
 		CommitsRoundInterval:          true,
 		CommitsStateTable:             true,
 	},

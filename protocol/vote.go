@@ -68,6 +68,11 @@ func (n Network) DigestPrepare(round uint64, period uint32, block Hash) Hash {
 	return n.Digest("prepare", encodeRoundPeriod(round, period), block[:])
 }
 
+// DigestPrepareOnParent replaces DigestPrepare under Rules.PreparesEarly.
+func (n Network) DigestPrepareOnParent(round uint64, period uint32, parent, block Hash) Hash {
+	return n.Digest("prepare-on-parent", encodeRoundPeriod(round, period), parent[:], block[:])
+}
+
 // DigestCommit returns the message of a commit vote, signed with the BLS key.
 func (n Network) DigestCommit(round uint64, period uint32, block Hash) Hash {
 	return n.Digest("commit", encodeRoundPeriod(round, period), block[:])

@@ -130,7 +130,7 @@ func (p *process) selectVariant(message consensus.Message, side int) consensus.M
 			return &vote
 		}
 	case *consensus.PrepareVote:
-		vote := &consensus.PrepareVote{BlockVote: p.selectBlock(m.BlockVote, side)}
+		vote := &consensus.PrepareVote{BlockVote: p.selectBlock(m.BlockVote, side), Parent: m.Parent}
 		vote.Signature = p.getKeys(vote.Round).SignVote(vote.Digest(p.network))
 		return vote
 	case *consensus.CommitVote:

@@ -27,12 +27,12 @@ func computeLatencyP99(blocks []BlockReport, stoppedCount int, restartAt time.Du
 	return latencies[len(latencies)*99/100]
 }
 
-// listLastRecipients returns the recipients of the last prepare vote in log that was sent before limit.
-func listLastRecipients(log string, limit time.Duration) (recipients []string) {
+// listRecipients returns the recipients of the prepare votes in log that were sent from start until limit.
+func listRecipients(log string, start, limit time.Duration) (recipients []string) {
 	pattern := regexp.MustCompile(fmt.Sprintf(`(?m)^(\S+) .*: %v \S+ to \[(.+)\]$`, consensus.KindPrepareVote))
 	for _, match := range pattern.FindAllStringSubmatch(log, -1) {
-		if sentAt, err := time.ParseDuration(match[1]); err == nil && sentAt < limit {
-			recipients = strings.Fields(match[2])
+		if sentAt, err := time.ParseDuration(match[1]); err == nil && start <= sentAt && sentAt < limit {
+			recipients = append(recipients, strings.Fields(match[2])...)
 		}
 	}
 	return recipients
@@ -54,7 +54,7 @@ func TestLatencyReturnsToBaselineWhileAggregatorsAreDown(t *testing.T) {
 	scenario.Faults = []Fault{{Kind: CrashOnSend, At: crashAt, Duration: time.Hour, Targets: targets, Kinds: []consensus.Kind{consensus.KindCommitteeVote}}}
 	blocks := selectBlocks(runScenario(t, scenario))
 
-	aggregators := listLastRecipients(log.String(), blocks[0].AppliedAt[0])
+	aggregators := listRecipients(log.String(), blocks[0].BuiltAt, blocks[0].AppliedAt[0])
 	if !slices.ContainsFunc(targets, func(id protocol.ValidatorID) bool { return slices.Contains(aggregators, fmt.Sprint(id)) }) {
 		t.Fatalf("the stopped validators %v include none of the aggregators %v", targets, aggregators)
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
@@ -18,6 +19,7 @@ var (
 	ErrConflictingVotes     = errors.New("conflicting votes")
 	ErrUnsafePrepare        = errors.New("prepare against a possible commit quorum")
 	ErrUnsupportedCommit    = errors.New("commit without a prepare quorum")
+	ErrUncertifiedParent    = errors.New("commit on an uncertified parent")
 	ErrUnsupportedVote      = errors.New("vote without the protocol version")
 	ErrHiddenLock           = errors.New("timeout below a commit")
 	ErrUnretainedBlock      = errors.New("prepare without durable data")
@@ -123,6 +125,10 @@ func (s *simulator) checkMessage(p *process, message consensus.Message) {
 	switch m := message.(type) {
 	case *consensus.PrepareVote:
 		roundPeriod = m.RoundPeriod
+		if m.Round > p.disk.height+1 {
+			roundPeriod = consensus.RoundPeriod{Round: m.Round - 1}
+			s.result.EarlyPrepareCount++
+		}
 		s.checkPrepare(p, m)
 	case *consensus.CommitVote:
 		roundPeriod, history.commit = m.RoundPeriod, m
@@ -149,6 +155,9 @@ func (s *simulator) checkMessage(p *process, message consensus.Message) {
 }
 
 func (s *simulator) checkPrepare(p *process, m *consensus.PrepareVote) {
+	if m.Parent != s.buildPrepareVote(m.BlockVote).Parent {
+		s.reportViolation("%w: validator %d signs a wrong parent in %+v", ErrContract, p.id, m.RoundPeriod)
+	}
 	if commit, isPresent := s.checker.committable[m.Round]; isPresent && commit.Period < m.Period && commit.Block != m.Block {
 		s.reportViolation("%w: validator %d prepares another block in %+v than that of period %d", ErrUnsafePrepare, p.id, m.RoundPeriod, commit.Period)
 	}
@@ -159,8 +168,33 @@ func (s *simulator) checkPrepare(p *process, m *consensus.PrepareVote) {
 	}
 }
 
+// buildPrepareVote returns an unsigned vote with the parent that the round's version requires.
+func (s *simulator) buildPrepareVote(fields consensus.BlockVote) *consensus.PrepareVote {
+	vote := &consensus.PrepareVote{BlockVote: fields}
+	if s.getVersion(fields.Round).Rules().PreparesEarly {
+		vote.Parent = s.blocks[fields.Block].Header.Parent
+	}
+	return vote
+}
+
+// checkAncestors fails unless manifests has those of parent and of each of its ancestors that p has not applied.
+func (p *process) checkAncestors(parent *protocol.Block, manifests []protocol.Manifest) {
+	for block := parent; block.Header.Height > p.disk.height; {
+		if !slices.ContainsFunc(manifests, func(manifest protocol.Manifest) bool { return slices.Equal(manifest, block.Manifest) }) {
+			p.reportViolation("%w: validator %d omits the manifest of the ancestor at height %d", ErrContract, p.id, block.Header.Height)
+		}
+		if block.Header.Height == 1 {
+			return
+		}
+		block = &p.blocks[block.Header.Parent].Block
+	}
+}
+
 func (s *simulator) checkCommit(p *process, m *consensus.CommitVote) {
-	if !s.canFormQuorum(m.Round, s.network.DigestPrepare(m.Round, m.Period, m.Block)) {
+	if m.Round > s.getHeight()+1 || s.blocks[m.Block].Header.Parent != s.getBlock(m.Round-1).Header.Hash(s.network) {
+		s.reportViolation("%w: validator %d in %+v", ErrUncertifiedParent, p.id, m.RoundPeriod)
+	}
+	if !s.canFormQuorum(m.Round, s.buildPrepareVote(m.BlockVote).Digest(s.network)) {
 		s.reportViolation("%w: validator %d in %+v", ErrUnsupportedCommit, p.id, m.RoundPeriod)
 	}
 	if earlier, isPresent := s.checker.committable[m.Round]; (!isPresent || m.Period < earlier.Period) && s.canFormQuorum(m.Round, m.Digest(s.network)) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -107,6 +108,19 @@ func (c timedCryptography) VerifySeats(id protocol.ValidatorID, draw sortition.D
 func (c timedCryptography) VerifySignature(id protocol.ValidatorID, digest protocol.Hash, signature protocol.Signature) bool {
 	c.chargeTime(70)
 	return c.Cryptography.VerifySignature(id, digest, signature)
+}
+
+func (c timedCryptography) VerifySignatures(digest protocol.Hash, votes []protocol.CommitteeSignature) bool {
+	c.chargeTime(45 * time.Duration(len(votes)))
+	return c.Cryptography.VerifySignatures(digest, votes)
+}
+
+func (c timedCryptography) DecodeVoteWithY(signature protocol.BLSSignature, y bls.YCoordinate) consensus.DecodedVote {
+	if y == (bls.YCoordinate{}) {
+		return c.DecodeVote(signature)
+	}
+	c.chargeTime(2)
+	return c.Cryptography.DecodeVoteWithY(signature, y)
 }
 
 func (c timedCryptography) DecodeVote(signature protocol.BLSSignature) consensus.DecodedVote {

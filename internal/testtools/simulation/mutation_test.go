@@ -45,12 +45,33 @@ var mutations = []sourceMutation{
 	{"sync_before_prepare", "stake_vote.go", "c.castVote(&r.period.prepare)", "c.castVote(&r.period.prepare)\nc.signVote(&r.period.prepare)"},
 	{"sync_before_commit", "stake_vote.go", "c.castVote(&p.commit)", "c.castVote(&p.commit)\nc.signVote(&p.commit)"},
 	{"sync_before_timeout", "stake_vote.go", "c.castVote(&p.timeout)", "c.castVote(&p.timeout)\nc.signVote(&p.timeout)"},
+	{"shared_write_has_period", "record.go", " && r.savingPeriod == roundPeriod", ""},
+	{"shared_write_has_lock", "record.go", " && r.savingLockRank == lockRank", ""},
 	{"durable_lock", "record.go", "if saved.Lock != nil {", "if saved.Lock != nil && saved.Justification == nil && saved.Period > 0 {"},
 	{"durable_position", "record.go", "if saved.Period > 0 {", "if false {"},
 	{"durable_batches", "record.go", "action.Retained = append(action.Retained, r.Retained[index].block.Manifest)", "_ = index"},
 	{"fence_period_P", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period == fence.Period+1"},
 	{"fence_period_P_plus_1", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period <= fence.Period"},
-	{"fence_next_round", "restart.go", "roundPeriod.Round == fence.Round+1 && roundPeriod.Period == 0", "false"},
+	{"fence_next_round", "restart.go", "roundPeriod.Round <= lastRound && roundPeriod.Period == 0", "lastRound == 0"},
+	{"fence_early_prepare", "restart.go", "lastRound += maxOverlappingRounds", "lastRound += 0"},
+	{"fence_after_change_of_interval", "restart.go", "c.overlap.lastPipelinedRound >= lastRound", "r.isPipelined"},
+	{"early_prepare_only_if_pipelined", "overlap.go", "if !r.isPipelined || c.overlap", "if c.overlap"},
+	{"fence_third_round", "restart.go", "lastRound += maxOverlappingRounds", "lastRound++"},
+	{"recovery_after_early_quorum", "restart.go", "+1 && c.current.isPipelined", "+1 && false"},
+	{"parent_in_prepare_digest", "message_stake.go", "if parent == (protocol.Hash{}) {", "if true {"},
+	{"parent_in_prepare_slot", "message_evidence.go", "RoundPeriod: m.RoundPeriod, Parent: m.Parent}", "RoundPeriod: m.RoundPeriod}"},
+	{"parent_of_routed_prepare", "overlap.go", "r != nil && parent == r.getSignedParent() &&", "r != nil &&"},
+	{"parent_of_body_with_lock", "proposal.go", " || m.Block.Header.Parent != r.parentHash {", " {"},
+	{"early_prepare_needs_lock", "overlap.go", "depth == 0 && parent == previous.findLockedBlock()", "depth == 0"},
+	{"early_prepare_is_remembered", "overlap.go", "r.lock != nil {\n\t\treturn\n\t}\n\tif c.advancePrepare(r); r.period.prepare.isCast {", "r.lock != nil {\nreturn\n}\nif c.advancePrepare(r); false {"},
+	{"early_prepare_once", "overlap.go", " || c.overlap.earlyBlock != nil", ""},
+	{"early_prepare_fence", "overlap.go", " || !c.mayVote(r) || r.lock", " || r.epoch.self == nil || r.lock"},
+	{"early_prepare_counts", "overlap.go", "prepare.block = true, early.committee.Block", "prepare.block = r.period.prepare.isCast, early.committee.Block"},
+	{"early_prepare_under_other_parent", "overlap.go", "if early.block.Header.Parent == r.parentHash {", "if true {"},
+	{"durable_early_block", "record.go", "early := c.overlap.earlyBlock; early != nil", "early := c.overlap.earlyBlock; false"},
+	{"early_quorum_of_applied_parent", "overlap.go", "len(o.rounds) > 0 && o.rounds[0].parentHash == hash", "len(o.rounds) > 0"},
+	{"muted_after_change_of_parent", "round.go", "c.overlap.startedRounds[parentHash] > 0", "false"},
+	{"every_ancestor", "overlap.go", "if earlier.number < r.number {", "if false {"},
 	{"fence_follows_replies", "restart.go", "c.restart.fence = c.current.period.RoundPeriod", ""},
 	{"reply_quorum", "restart.go", "if !tally.epoch.isQuorum(tally.stake) {", "if !tally.epoch.includesHonestStake(tally.stake) {"},
 	{"reply_quorum_of_next_snapshot", "restart.go", "c.getEpoch(s.tallyRound + uint64(index))", "c.getEpoch(s.tallyRound)"},
@@ -93,7 +114,7 @@ func TestEveryMutationIsDetected(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("pass -mutations to run")
 	}
-	t.Run("safety", func(t *testing.T) { runMutations(t, mutations, "TestRandomScenarios$") })
+	t.Run("safety", func(t *testing.T) { runMutations(t, mutations, "TestRandom(Overlaps|Scenarios)$") })
 	t.Run("progress", func(t *testing.T) { runMutations(t, progressMutations, "TestRandomStalls$") })
 }
 

@@ -253,6 +253,7 @@ func (p *process) writeRecord(action *consensus.SaveRecord) {
 
 func (p *process) buildBlock(request consensus.BuildBlock) *builtBlock {
 	parent := &request.Parent.Header
+	p.checkAncestors(request.Parent, request.Ancestors)
 	block := &builtBlock{builtAt: p.now, spreadTime: p.drawSpreadTime(), builder: p}
 	block.Manifest = make(protocol.Manifest, p.ManifestLength)
 	binary.BigEndian.PutUint64(block.Manifest[0][:], p.random.Uint64())
@@ -278,6 +279,7 @@ func (p *process) validateBlock(request consensus.ValidateBlock) {
 	if request.Parent.Header.Hash(p.network) != block.Header.Parent {
 		p.reportViolation("%w: validator %d validates a block on another parent", ErrContract, p.id)
 	}
+	p.checkAncestors(request.Parent, request.Ancestors)
 	verdict := consensus.BlockValidated{Hash: request.Hash, OmitsOverdueBatch: block.omitsOverdueBatch}
 	if block.isInvalid {
 		verdict.Err = errors.New("state hash differs")

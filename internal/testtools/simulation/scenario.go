@@ -20,7 +20,9 @@ type Scenario struct {
 	// the first table and later epochs cycle through all. Keys differ between tables.
 	Stakes    [][]uint64
 	FirmCount int
-	// ActivationEpoch is the first epoch of the latest protocol version. The epochs before it have version 1.
+	// InitialVersion is that of the epochs before ActivationEpoch.
+	InitialVersion protocol.Version
+	// ActivationEpoch is the first epoch of a later version. With 0, the run starts at the latest one.
 	ActivationEpoch uint64
 	// Outdated validators run a release without the latest version, until an Upgrade fault or HealAt.
 	Outdated []protocol.ValidatorID
@@ -215,6 +217,8 @@ type Result struct {
 	Statuses []consensus.Status
 	// Accused has the validators against which an honest one stored evidence.
 	Accused protocol.Bitmap
+	// EarlyPrepareCount counts the prepare votes that honest validators sent before they applied the parent.
+	EarlyPrepareCount int
 	// DiskFaults counts the restarts by their disk fault.
 	DiskFaults [EmptyDisk + 1]int
 }

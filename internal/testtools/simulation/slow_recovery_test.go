@@ -71,7 +71,7 @@ func TestExtensionDoesNotWaitForAValidatorInAnOldRound(t *testing.T) {
 func TestLedgerResumesAfterANarrowSplitAmongSmallValidators(t *testing.T) {
 	t.Parallel()
 	const partitionDuration = 40 * time.Second
-	scenario := NewScenario(15, 24, WANLinks)
+	scenario := NewScenario(7, 24, WANLinks)
 	scenario.Stakes[0] = append([]uint64{27, 27, 26}, slices.Repeat([]uint64{1}, 21)...)
 	scenario.SetBehavior(Silent, 2)
 	scenario.SlowAt, scenario.SlowValidators = steadyTime, map[protocol.ValidatorID]Slowness{0: {Sync: 5 * time.Second}}

@@ -109,7 +109,7 @@ func (s *simulator) observeVote(message consensus.Message) {
 	switch m := message.(type) {
 	case *consensus.PrepareVote:
 		if quorum := s.completeBlockQuorum(&m.BlockVote, m.Digest(s.network)); quorum != nil {
-			stall.locks = append(stall.locks, &consensus.PrepareQuorum{BlockQuorum: *quorum})
+			stall.locks = append(stall.locks, &consensus.PrepareQuorum{BlockQuorum: *quorum, Parent: m.Parent})
 		}
 	case *consensus.CommitVote:
 		if quorum := s.completeBlockQuorum(&m.BlockVote, m.Digest(s.network)); quorum != nil {

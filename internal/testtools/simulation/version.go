@@ -9,7 +9,7 @@ import (
 
 // getVersionOfEpoch rises by one in each epoch from ActivationEpoch on, unless the run starts at the latest version.
 func (s *simulator) getVersionOfEpoch(epoch uint64) protocol.Version {
-	version := protocol.Version1
+	version := s.InitialVersion
 	for next := s.ActivationEpoch; version != protocol.GetLatestVersion() && (next <= epoch || s.ActivationEpoch == 0); next++ {
 		version = version.Next()
 	}
@@ -23,7 +23,7 @@ func (s *simulator) getVersion(height uint64) protocol.Version {
 // lacksVersion reports whether p cannot execute height. As a real validator does, it then stops once the
 // block before is durable. Until then it takes part in the overlapping round, and finds its blocks invalid.
 func (p *process) lacksVersion(height uint64) bool {
-	return p.isOutdated && p.getVersion(height) != protocol.Version1
+	return p.isOutdated && p.getVersion(height) != p.InitialVersion
 }
 
 func (p *process) upgrade(downtime time.Duration) {

@@ -29,6 +29,8 @@ func FollowsStakeOrder(message Message) bool { return message.Kind() != KindComm
 type SaveRecord struct {
 	Record   []byte
 	Retained []protocol.Manifest
+	// HasEarlyBlock means that the last of Retained is of the round after the current one.
+	HasEarlyBlock bool
 }
 
 // SaveSeed asks the driver to keep the seed of the next epoch for Config.Seed. No block has it yet, and its signers
@@ -44,9 +46,11 @@ type SaveSeed struct {
 //
 // The request reveals a secret proposer seat: it must cause no packet, log line or metric.
 type BuildBlock struct {
-	// Parent is the head, or a child of the head that the driver has built or validated.
+	// Parent is the head, or its child or grandchild, which the driver has built or validated.
 	Parent     *protocol.Block
 	ParentHash protocol.Hash
+	// Ancestors has the manifests of Parent and of its ancestors above the head.
+	Ancestors []protocol.Manifest
 	// The remaining fields go into the header.
 	Period         uint32
 	Timestamp      protocol.Time
@@ -66,8 +70,9 @@ type BuildBlock struct {
 type ValidateBlock struct {
 	Hash  protocol.Hash
 	Block *protocol.Block
-	// Parent is the head, or a child of the head that the driver has built or validated.
-	Parent *protocol.Block
+	// Parent and Ancestors are as in BuildBlock.
+	Parent    *protocol.Block
+	Ancestors []protocol.Manifest
 	// Holders are validators that probably hold the batches.
 	Holders []protocol.ValidatorID
 }

@@ -36,8 +36,7 @@ type pooledVote struct {
 }
 
 // addVote stores the unverified first vote of e's sender. It returns nil if decoded is nil, for a malformed signature.
-func (c *Core) addVote(pool *votePool, e MessageReceived, key groupKey, decoded DecodedVote) *voteGroup {
-	epoch := c.current.epoch
+func (c *Core) addVote(epoch *epochState, pool *votePool, e MessageReceived, key groupKey, decoded DecodedVote) *voteGroup {
 	if decoded == nil {
 		c.rejectSigner(e.From)
 		return nil
@@ -59,18 +58,18 @@ func (c *Core) addVote(pool *votePool, e MessageReceived, key groupKey, decoded 
 
 // removeVote takes the vote of signer out of group. A verified subset is valid only as a whole, so all
 // remaining votes become pending again.
-func (c *Core) removeVote(group *voteGroup, signer protocol.ValidatorID) {
+func removeVote(epoch *epochState, group *voteGroup, signer protocol.ValidatorID) {
 	votes := slices.Concat(group.verified, group.pending)
 	if index := slices.IndexFunc(votes, func(vote pooledVote) bool { return vote.signer == signer }); index >= 0 {
 		group.verified, group.pending = nil, slices.Delete(votes, index, index+1)
-		group.stake -= c.current.epoch.getStake(signer)
+		group.stake -= epoch.getStake(signer)
 	}
 }
 
 // rejectVotes takes the stake of votes out of group, and rejects their signers.
-func (c *Core) rejectVotes(group *voteGroup, votes []pooledVote) {
+func (c *Core) rejectVotes(epoch *epochState, group *voteGroup, votes []pooledVote) {
 	for _, vote := range votes {
-		group.stake -= c.current.epoch.getStake(vote.signer)
+		group.stake -= epoch.getStake(vote.signer)
 		c.rejectSigner(vote.signer)
 	}
 }
@@ -81,60 +80,58 @@ func (c *Core) rejectSigner(signer protocol.ValidatorID) {
 	c.invalidSigners.Add(signer)
 }
 
-func (c *Core) aggregateVotes(votes []pooledVote) (aggregate protocol.StakeQuorum) {
+func aggregateVotes(epoch *epochState, votes []pooledVote) (aggregate protocol.StakeQuorum) {
 	signatures := make([]DecodedVote, len(votes))
 	for index, vote := range votes {
 		aggregate.Signers.Add(vote.signer)
 		signatures[index] = vote.signature
 	}
-	aggregate.Signature = c.current.epoch.AggregateVotes(signatures)
+	aggregate.Signature = epoch.AggregateVotes(signatures)
 	return aggregate
 }
 
 // verifyPending moves the valid pending votes of group to verified, and drops the others. Afterwards the
 // aggregate of the verified votes, if there are any, is valid.
-func (c *Core) verifyPending(group *voteGroup) {
+func (c *Core) verifyPending(epoch *epochState, group *voteGroup) {
 	if len(group.pending) == 0 {
 		return
 	}
 	pending := group.pending
 	group.pending = nil
-	isOneSubset := c.bisectVotes(group, pending, false) && len(group.verified) == len(pending)
+	isOneSubset := c.bisectVotes(epoch, group, pending, false) && len(group.verified) == len(pending)
 	if isOneSubset || len(group.verified) == 0 {
 		return
 	}
 	// Valid subsets add up to the identity, which no verifier accepts, if their keys cancel. Every key has a
 	// proof of possession, so no honest validator's key is among them.
-	if c.current.epoch.DecodeVote(c.aggregateVotes(group.verified).Signature) == nil {
-		c.rejectVotes(group, group.verified)
+	if epoch.DecodeVote(aggregateVotes(epoch, group.verified).Signature) == nil {
+		c.rejectVotes(epoch, group, group.verified)
 		group.verified = nil
 	}
 }
 
 // bisectVotes reports whether votes are valid as a whole. Each verified subset has a valid aggregate and
 // is never divided again, so the sum of all verified votes needs no further pairing.
-func (c *Core) bisectVotes(group *voteGroup, votes []pooledVote, isKnownInvalid bool) bool {
-	epoch := c.current.epoch
+func (c *Core) bisectVotes(epoch *epochState, group *voteGroup, votes []pooledVote, isKnownInvalid bool) bool {
 	if !isKnownInvalid {
-		if aggregate := c.aggregateVotes(votes); epoch.VerifyAggregate(group.digest, &aggregate) {
+		if aggregate := aggregateVotes(epoch, votes); epoch.VerifyAggregate(group.digest, &aggregate) {
 			group.verified = append(group.verified, votes...)
 			return true
 		}
 	}
 	if len(votes) == 1 {
-		c.rejectVotes(group, votes)
+		c.rejectVotes(epoch, group, votes)
 		return false
 	}
 	half := len(votes) / 2
-	isFirstHalfValid := c.bisectVotes(group, votes[:half], false)
-	c.bisectVotes(group, votes[half:], isFirstHalfValid)
+	isFirstHalfValid := c.bisectVotes(epoch, group, votes[:half], false)
+	c.bisectVotes(epoch, group, votes[half:], isFirstHalfValid)
 	return false
 }
 
 // admitVote buffers an early vote and records a forged one. It reports whether e is a member's own vote in the
-// current, undecided period.
-func (c *Core) admitVote(e MessageReceived, signer protocol.ValidatorID, roundPeriod RoundPeriod) bool {
-	r := c.current
+// period of r, which is undecided.
+func (c *Core) admitVote(r *round, e MessageReceived, signer protocol.ValidatorID, roundPeriod RoundPeriod) bool {
 	switch {
 	case signer != e.From:
 		c.recordFailure(e.From)
@@ -146,50 +143,68 @@ func (c *Core) admitVote(e MessageReceived, signer protocol.ValidatorID, roundPe
 	return false
 }
 
-func (c *Core) handleBlockVote(e MessageReceived, m *BlockVote) {
-	r, isCommit := c.current, e.Message.Kind() == KindCommitVote
-	pool, lockRank := &r.period.prepares, m.Period
-	if isCommit {
-		pool, lockRank = &r.period.commits, m.Period+1
+func (c *Core) handlePrepareVote(e MessageReceived, m *PrepareVote) {
+	if m.Validator != e.From {
+		c.recordFailure(e.From) // Whatever its parent.
+		return
 	}
 	if m.IsResend {
-		c.helpPeer(e.From, m.RoundPeriod, lockRank)
+		c.helpPeer(e.From, m.RoundPeriod, m.Period)
 	}
-	if !c.admitVote(e, m.Validator, m.RoundPeriod) {
+	r := c.routePrepare(e, m.RoundPeriod, m.Parent)
+	if r == nil || !c.admitBlockVote(r, &r.period.prepares, e, &m.BlockVote) || r.hasCurrentLock() {
 		return
 	}
-	if first := pool.first[e.From]; first != nil {
-		if _, block, _ := GetSlot(first); block != m.Block {
-			c.handleEvidence(e.From, &Evidence{first, e.Message})
-		}
+	if quorum := c.addBlockVote(r, &r.period.prepares, e, &m.BlockVote); quorum != nil {
+		c.offerLock(r, e.From, &PrepareQuorum{BlockQuorum: *quorum})
+	}
+}
+
+func (c *Core) handleCommitVote(e MessageReceived, m *CommitVote) {
+	if m.IsResend {
+		c.helpPeer(e.From, m.RoundPeriod, m.Period+1)
+	}
+	r := c.current
+	if !c.admitBlockVote(r, &r.period.commits, e, &m.BlockVote) {
 		return
 	}
-	if !isCommit && r.hasCurrentLock() {
-		return
+	if quorum := c.addBlockVote(r, &r.period.commits, e, &m.BlockVote); quorum != nil {
+		c.adoptDecision(e.From, &CommitQuorum{*quorum})
 	}
-	group := c.addVote(pool, e, groupKey{block: m.Block}, r.epoch.DecodeVoteWithY(m.Signature, m.SignatureY))
+}
+
+// admitBlockVote is admitVote for the first vote of a signer in pool. A second one can be evidence.
+func (c *Core) admitBlockVote(r *round, pool *votePool, e MessageReceived, m *BlockVote) bool {
+	if !c.admitVote(r, e, m.Validator, m.RoundPeriod) {
+		return false
+	}
+	first := pool.first[e.From]
+	if _, block, _ := GetSlot(first); first != nil && block != m.Block {
+		c.handleEvidence(e.From, &Evidence{first, e.Message})
+	}
+	return first == nil
+}
+
+// addBlockVote returns the quorum that m completes, or nil.
+func (c *Core) addBlockVote(r *round, pool *votePool, e MessageReceived, m *BlockVote) *BlockQuorum {
+	group := c.addVote(r.epoch, pool, e, groupKey{block: m.Block}, r.epoch.DecodeVoteWithY(m.Signature, m.SignatureY))
 	if group == nil || !r.epoch.isQuorum(group.stake) {
-		return
+		return nil
 	}
-	if c.verifyPending(group); !r.epoch.isQuorum(group.stake) {
-		return
+	if c.verifyPending(r.epoch, group); !r.epoch.isQuorum(group.stake) {
+		return nil
 	}
 	r.period.isAggregator = true
-	quorum := BlockQuorum{RoundPeriod: m.RoundPeriod, Block: m.Block, Quorum: c.aggregateVotes(group.verified)}
-	if isCommit {
-		c.adoptDecision(e.From, &CommitQuorum{quorum})
-	} else {
-		c.offerLock(e.From, &PrepareQuorum{quorum})
-	}
+	return &BlockQuorum{RoundPeriod: m.RoundPeriod, Block: m.Block, Quorum: aggregateVotes(r.epoch, group.verified)}
 }
 
 func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 	r := c.current
 	if m.Lock != nil && m.Round == r.number {
-		c.acceptLock(e.From, m.Lock)
+		c.acceptLock(r, e.From, m.Lock)
 	}
 	c.helpPeer(e.From, m.RoundPeriod, m.Lock.GetRank())
-	if !c.admitVote(e, m.Validator, m.RoundPeriod) {
+	if !c.admitVote(r, e, m.Validator, m.RoundPeriod) {
 		return
 	}
 	p, pool := r.period, &r.period.timeouts
@@ -206,9 +221,9 @@ func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 		if m.LockRank <= first.LockRank || m.LockRank < r.lock.GetRank() {
 			return
 		}
-		c.removeVote(pool.groupsByKey[groupKey{lockRank: first.LockRank}], e.From)
+		removeVote(r.epoch, pool.groupsByKey[groupKey{lockRank: first.LockRank}], e.From)
 	}
-	if c.addVote(pool, e, groupKey{lockRank: m.LockRank}, r.epoch.DecodeVote(m.Signature)) == nil {
+	if c.addVote(r.epoch, pool, e, groupKey{lockRank: m.LockRank}, r.epoch.DecodeVote(m.Signature)) == nil {
 		return
 	}
 	isEnough := func(stake uint64) bool {
@@ -218,7 +233,7 @@ func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 		return
 	}
 	for _, group := range pool.groups {
-		c.verifyPending(group)
+		c.verifyPending(r.epoch, group)
 	}
 	groups, stake := selectHeaviestGroups(pool)
 	if !isEnough(stake) {
@@ -226,7 +241,7 @@ func (c *Core) handleTimeoutVote(e MessageReceived, m *TimeoutVote) {
 	}
 	quorum := &TimeoutQuorum{RoundPeriod: p.RoundPeriod, Lock: r.lock, IsPartial: !r.epoch.isQuorum(stake)}
 	for _, group := range groups {
-		quorum.Aggregates = append(quorum.Aggregates, TimeoutAggregate{group.lockRank, c.aggregateVotes(group.verified)})
+		quorum.Aggregates = append(quorum.Aggregates, TimeoutAggregate{group.lockRank, aggregateVotes(r.epoch, group.verified)})
 	}
 	slices.SortFunc(quorum.Aggregates, func(a, b TimeoutAggregate) int { return cmp.Compare(a.LockRank, b.LockRank) })
 	p.hasAnnouncedTimeouts = true

@@ -6,7 +6,7 @@ import (
 
 const (
 	// maxBufferedRounds is the distance from the current round beyond which messages are dropped.
-	maxBufferedRounds = 3
+	maxBufferedRounds = 3 + maxOverlappingRounds
 	// Proposals have their own budget, so that large ones cannot displace votes.
 	maxBufferedProposalBytes = 1 << 20
 	maxBufferedVoteBytes     = 2 << 20
@@ -41,10 +41,8 @@ func (c *Core) bufferMessage(e MessageReceived, roundPeriod RoundPeriod) {
 	if roundPeriod.IsBefore(r.period.RoundPeriod) {
 		return
 	}
-	// The next round's proposals normally overlap a prepared round. Anything else that is early means
-	// that the sender holds a quorum that is missing here.
-	isOverlap := roundPeriod == RoundPeriod{Round: r.number + 1} && r.lock != nil && e.Message.Kind() <= KindCommitteeVote
-	if r.period.IsBefore(roundPeriod) && !isOverlap && c.isUndecided(r) {
+	// Any other early message means that the sender holds a quorum that is missing here.
+	if r.period.IsBefore(roundPeriod) && !r.expectsOverlap(roundPeriod, e.Message.Kind()) && c.isUndecided(r) {
 		c.inquirePeer(e.From)
 	}
 	key := bufferKey{sender: e.From, kind: e.Message.Kind(), round: roundPeriod.Round, isRetry: roundPeriod.Period > 0}
@@ -69,6 +67,14 @@ func (c *Core) bufferMessage(e MessageReceived, roundPeriod RoundPeriod) {
 	}
 	b.keys[key] = struct{}{}
 	b.messages = append(b.messages, e)
+}
+
+// expectsOverlap reports whether a message of a later round is normal for a peer that is no further than r.
+func (r *round) expectsOverlap(roundPeriod RoundPeriod, kind Kind) bool {
+	if r.isPipelined && r.period.Period == 0 && (r.lock != nil || len(r.period.candidates) > 0) {
+		return roundPeriod.Round <= r.number+maxOverlappingRounds && roundPeriod.Period == 0 && kind <= KindPrepareQuorum
+	}
+	return roundPeriod == RoundPeriod{Round: r.number + 1} && r.lock != nil && kind <= KindCommitteeVote
 }
 
 // replayBuffer handles the buffered messages again if the round-period, parent or seed has changed. Those

@@ -59,10 +59,7 @@ type Core struct {
 	head *protocol.CertifiedBlock
 	// current decides the child of head.
 	current *round
-	// next runs proposals and committee votes on a parent that is prepared or decided, but not applied.
-	next *round
-	// nextParents has each parent on which the round after current has run.
-	nextParents []protocol.Hash
+	overlap overlapState
 
 	restart     restartState
 	recorder    recorder
@@ -109,6 +106,7 @@ func New(config Config, now Instant) (*Core, error) {
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(config.Parameters.GetRoundInterval(&config.Head.Header)),
 		extension:       newExtensionState(),
+		overlap:         overlapState{startedRounds: make(map[protocol.Hash]uint64)},
 		failures:        make(map[protocol.ValidatorID]int),
 		clock:           newClock(now),
 		now:             now.Monotonic,
@@ -147,7 +145,9 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case BlockValidated:
 		c.handleBlockValidated(e)
 	case QuorumSilent:
-		c.current.hadOutage, c.current.period.isInterrupted = true, true
+		for _, r := range c.listRounds() {
+			r.hadOutage, r.period.isInterrupted = r == c.current, true
+		}
 	case BlockApplied:
 		if e.Block.Header.Height == c.current.number {
 			c.setHead(e.Block)
@@ -181,14 +181,14 @@ func (c *Core) handleMessage(e MessageReceived) {
 	case *CommitteeQuorum:
 		c.handleCommitteeQuorum(e.From, m)
 	case *PrepareVote:
-		c.handleBlockVote(e, &m.BlockVote)
+		c.handlePrepareVote(e, m)
 	case *CommitVote:
-		c.handleBlockVote(e, &m.BlockVote)
+		c.handleCommitVote(e, m)
 	case *TimeoutVote:
 		c.handleTimeoutVote(e, m)
 	case *PrepareQuorum:
-		if c.admitQuorum(e, m.RoundPeriod) {
-			c.acceptLock(e.From, m)
+		if r := c.routePrepare(e, m.RoundPeriod, m.Parent); r != nil {
+			c.acceptLock(r, e.From, m)
 		}
 	case *TimeoutQuorum:
 		if c.admitQuorum(e, m.RoundPeriod) {
@@ -283,12 +283,13 @@ func (c *Core) sendToAggregators(epoch *epochState, vote Message, aggregators ..
 	c.send(epoch, vote, aggregators...)
 }
 
-// cancelVoteCopies drops the copies of stake votes when their round is applied, because a prepare promises
+// cancelVoteCopies drops the copies of stake votes when their round is applied or discarded, because a prepare promises
 // batches that are retained only until then.
 func (c *Core) cancelVoteCopies() {
 	c.copies = slices.DeleteFunc(c.copies, func(pending delayedCopy) bool {
-		_, isStakeVote := pending.action.(Send)
-		return isStakeVote
+		send, isStakeVote := pending.action.(Send)
+		slot, _, _ := GetSlot(send.Message)
+		return isStakeVote && slot.Parent != c.current.parentHash
 	})
 }
 

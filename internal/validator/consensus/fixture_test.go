@@ -192,6 +192,8 @@ func (f *fixture) replyFrom(first, end int, reply consensus.StatusReply) {
 
 func (f *fixture) getRoundPeriod() consensus.RoundPeriod { return f.core.GetStatus().RoundPeriod }
 
+func (f *fixture) getHeadHash() protocol.Hash { return f.config.Head.Header.Hash(f.config.Network) }
+
 func (f *fixture) applyBlock() {
 	head := *f.config.Head
 	head.Header.Height++
@@ -213,8 +215,13 @@ func (f *fixture) signQuorum(digest protocol.Hash, first, end int) (quorum proto
 // buildLock returns a quorum of every validator but 0 in the current round.
 func (f *fixture) buildLock(period uint32, block protocol.Hash) *consensus.PrepareQuorum {
 	round := f.getRoundPeriod().Round
-	quorum := f.signQuorum(f.config.Network.DigestPrepare(round, period, block), 1, len(f.keys))
-	return &consensus.PrepareQuorum{BlockQuorum: consensus.BlockQuorum{RoundPeriod: consensus.RoundPeriod{Round: round, Period: period}, Block: block, Quorum: quorum}}
+	vote := f.buildPrepareVote(1, block)
+	vote.Period = period
+	quorum := f.signQuorum(vote.Digest(f.config.Network), 1, len(f.keys))
+	return &consensus.PrepareQuorum{
+		BlockQuorum: consensus.BlockQuorum{RoundPeriod: consensus.RoundPeriod{Round: round, Period: period}, Block: block, Quorum: quorum},
+		Parent:      vote.Parent,
+	}
 }
 
 func (f *fixture) buildAggregate(period, lockRank uint32, first, end int) consensus.TimeoutAggregate {
@@ -232,6 +239,9 @@ func (f *fixture) buildTimeoutQuorum(period uint32, lock *consensus.PrepareQuoru
 
 func (f *fixture) buildPrepareVote(id int, block protocol.Hash) *consensus.PrepareVote {
 	vote := &consensus.PrepareVote{BlockVote: consensus.BlockVote{RoundPeriod: f.getRoundPeriod(), Block: block, Validator: protocol.ValidatorID(id)}}
+	if f.config.GetVersion(f.config.Parameters.GetEpoch(vote.Round)).Rules().PreparesEarly {
+		vote.Parent = f.getHeadHash()
+	}
 	vote.Signature = f.keys[id].SignVote(vote.Digest(f.config.Network))
 	return vote
 }

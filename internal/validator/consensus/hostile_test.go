@@ -80,7 +80,7 @@ func TestResentInvalidVotesCostBoundedPairings(t *testing.T) {
 		}
 	}
 	quorums := listSent[*consensus.PrepareQuorum](f)
-	if len(quorums) != 1 || !f.keys[0].VerifyAggregate(f.config.Network.DigestPrepare(quorums[0].Round, 0, block), &quorums[0].Quorum) {
+	if len(quorums) != 1 || !f.keys[0].VerifyAggregate(f.config.Network.DigestPrepareOnParent(quorums[0].Round, 0, f.getHeadHash(), block), &quorums[0].Quorum) {
 		t.Fatalf("%d quorums were sent, expected one valid quorum", len(quorums))
 	}
 	if f.pairingCount > 2*validatorCount {

@@ -29,11 +29,14 @@ func checkLock(roundPeriod RoundPeriod, justification *TimeoutQuorum, lock *Prep
 // checkInvariants tests only internal state: no message can make it fail, whatever stake signed it.
 func (c *Core) checkInvariants() error {
 	r, p := c.current, c.current.period
+	for depth, later := range c.overlap.rounds {
+		if expected := (RoundPeriod{Round: r.number + 1 + uint64(depth)}); later.period.RoundPeriod != expected {
+			return fmt.Errorf("overlapping round is in %+v, expected %+v", later.period.RoundPeriod, expected)
+		}
+	}
 	switch {
 	case r.number != c.head.Header.Height+1:
 		return fmt.Errorf("round is %d, expected the child of height %d", r.number, c.head.Header.Height)
-	case c.next != nil && c.next.number != r.number+1:
-		return fmt.Errorf("overlapping round is %d, expected %d", c.next.number, r.number+1)
 	case len(r.retained) >= maxRetainedBlocks:
 		return fmt.Errorf("%d prepared blocks are retained, expected under %d", len(r.retained), maxRetainedBlocks)
 	case r.lock != nil && r.findBlock(r.lock.Block) == nil:

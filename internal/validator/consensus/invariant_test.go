@@ -11,9 +11,11 @@ import (
 
 func TestBrokenInvariantPanicsWithItsValues(t *testing.T) {
 	for expected, corrupt := range map[string]func(*Core, *round){
-		"<nil>":                          func(*Core, *round) {},
-		"round is 5":                     func(c *Core, _ *round) { c.head.Header.Height++ },
-		"overlapping round is 9":         func(c *Core, _ *round) { c.next = &round{number: 9} },
+		"<nil>":      func(*Core, *round) {},
+		"round is 5": func(c *Core, _ *round) { c.head.Header.Height++ },
+		"overlapping round is in {Round:9": func(c *Core, _ *round) {
+			c.overlap.rounds = []*round{{period: &period{RoundPeriod: RoundPeriod{Round: 9}}}}
+		},
 		"10 prepared blocks":             func(_ *Core, r *round) { r.retained = make([]*blockState, maxRetainedBlocks) },
 		"has no state":                   func(_ *Core, r *round) { r.blocks = nil },
 		"decision is of round 0":         func(_ *Core, r *round) { r.decision = new(CommitQuorum) },
@@ -25,7 +27,7 @@ func TestBrokenInvariantPanicsWithItsValues(t *testing.T) {
 	} {
 		roundPeriod := RoundPeriod{Round: 5, Period: 2}
 		r := &round{
-			number: 5, lock: &PrepareQuorum{BlockQuorum{RoundPeriod: roundPeriod}}, blocks: []*blockState{{}},
+			number: 5, lock: &PrepareQuorum{BlockQuorum: BlockQuorum{RoundPeriod: roundPeriod}}, blocks: []*blockState{{}},
 			period: &period{RoundPeriod: roundPeriod, commit: ownVote{isCast: true}, justification: &TimeoutQuorum{Aggregates: make([]TimeoutAggregate, 1)}},
 		}
 		c := &Core{head: &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Height: 4}}}, current: r}

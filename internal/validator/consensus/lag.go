@@ -120,7 +120,7 @@ func (c *Core) handleRequest(from protocol.ValidatorID, m *Request) {
 		return
 	}
 	c.helpPeer(from, m.RoundPeriod, m.LockRank)
-	if m.Round > c.current.number+1 {
+	if m.Round > c.current.number+1 && c.findRound(m.Round) == nil {
 		c.inquirePeer(from)
 	}
 	body, committee := c.findRequested(m)

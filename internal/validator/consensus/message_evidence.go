@@ -43,7 +43,7 @@ func GetSlot(message Message) (slot Slot, block protocol.Hash, canConflict bool)
 	case *CommitteeVote:
 		return Slot{m.Validator, KindCommitteeVote, m.Priority.RoundPeriod, m.Step, m.Priority.Parent}, m.Priority.Block, true
 	case *PrepareVote:
-		return Slot{Signer: m.Validator, Kind: KindPrepareVote, RoundPeriod: m.RoundPeriod}, m.Block, true
+		return Slot{Signer: m.Validator, Kind: KindPrepareVote, RoundPeriod: m.RoundPeriod, Parent: m.Parent}, m.Block, true
 	case *CommitVote:
 		return Slot{Signer: m.Validator, Kind: KindCommitVote, RoundPeriod: m.RoundPeriod}, m.Block, true
 	}

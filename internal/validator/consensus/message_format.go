@@ -31,7 +31,9 @@ func codeExtendedMessage(c *codec.Coder, message *Message) {
 func listExtendedFields(message Message) [][]byte {
 	switch m := message.(type) {
 	case *PrepareVote:
-		return [][]byte{m.SignatureY[:]}
+		return [][]byte{m.SignatureY[:], m.Parent[:]}
+	case *PrepareQuorum:
+		return [][]byte{m.Parent[:]}
 	case *CommitVote:
 		return [][]byte{m.SignatureY[:]}
 	case *Evidence:

@@ -31,14 +31,25 @@ func (m *BlockVote) Code(c *codec.Coder) {
 }
 
 // PrepareVote is the first stake vote.
-type PrepareVote struct{ BlockVote }
+type PrepareVote struct {
+	BlockVote
+	// Parent is the hash of Block's parent under protocol.Rules.PreparesEarly, and otherwise zero. It needs format 2.
+	Parent protocol.Hash
+}
+
+func digestPrepare(network protocol.Network, roundPeriod RoundPeriod, parent, block protocol.Hash) protocol.Hash {
+	if parent == (protocol.Hash{}) {
+		return network.DigestPrepare(roundPeriod.Round, roundPeriod.Period, block)
+	}
+	return network.DigestPrepareOnParent(roundPeriod.Round, roundPeriod.Period, parent, block)
+}
 
 // Kind implements Message.
 func (*PrepareVote) Kind() Kind { return KindPrepareVote }
 
 // Digest returns the message of Signature.
 func (m *PrepareVote) Digest(network protocol.Network) protocol.Hash {
-	return network.DigestPrepare(m.Round, m.Period, m.Block)
+	return digestPrepare(network, m.RoundPeriod, m.Parent, m.Block)
 }
 
 // CommitVote is the second stake vote.
@@ -67,7 +78,12 @@ func (m *BlockQuorum) Code(c *codec.Coder) {
 }
 
 // PrepareQuorum aggregates the prepare votes of more than 2/3 of the stake.
-type PrepareQuorum struct{ BlockQuorum }
+type PrepareQuorum struct {
+	BlockQuorum
+	// Parent is that of the votes. It only routes a message of its own: inside another message or a record, the quorum is
+	// under the certified parent, and Parent is neither encoded nor read.
+	Parent protocol.Hash
+}
 
 // Kind implements Message.
 func (*PrepareQuorum) Kind() Kind { return KindPrepareQuorum }

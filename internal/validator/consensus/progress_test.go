@@ -271,7 +271,7 @@ func TestRecordIsSavedAfterDecisionDiscardsCommitteeQuorum(t *testing.T) {
 	again.Priority.Signature = f.keys[again.Priority.Proposer].Sign(again.Priority.Digest(f.config.Network))
 	f.defersSaves = true
 	f.selectProposal(again, 0)
-	f.wait(time.Minute) // The timeout waits for the record of the prepare vote.
+	f.receive(1, f.buildLock(1, block)) // The commit vote waits for the record of the prepare vote.
 	quorum := f.signQuorum(f.config.Network.DigestCommit(roundPeriod.Round, 0, block), 1, 9)
 	f.receive(1, &consensus.CommitQuorum{BlockQuorum: consensus.BlockQuorum{RoundPeriod: roundPeriod, Block: block, Quorum: quorum}})
 	f.takeActions()

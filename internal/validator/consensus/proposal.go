@@ -102,6 +102,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 		own.isBuilding = true
 		c.emit(BuildBlock{
 			Parent:         r.parent,
+			Ancestors:      c.listAncestorManifests(r),
 			ParentHash:     r.parentHash,
 			Period:         p.Period,
 			Timestamp:      max(r.parent.Header.Timestamp+1, c.clock.getTime()),
@@ -163,7 +164,7 @@ func (c *Core) routeSelection(e MessageReceived, priority *Priority) *round {
 	if r != nil && r.period.RoundPeriod == priority.RoundPeriod && r.parentHash == priority.Parent && c.startTimers(r) {
 		return r
 	}
-	// The parent of the current round is final, so only the next round's can still change.
+	// The parent of the current round is final, so only an overlapping round's can still change.
 	if r != c.current || r.parentHash == priority.Parent {
 		c.bufferMessage(e, priority.RoundPeriod)
 	}
@@ -269,11 +270,12 @@ func (c *Core) handleBody(from protocol.ValidatorID, m *Body) bool {
 	}
 	// A lock may wait for the body, and the body may be unknown until a quorum of m names it.
 	isNew := c.storeBody(r, from, &m.Block)
-	if r != c.current {
+	// A peer may have sent the body, with an early quorum, while another parent was likely.
+	if r != c.current || m.Block.Header.Parent != r.parentHash {
 		return isNew
 	}
 	if m.Lock != nil {
-		c.acceptLock(from, m.Lock)
+		c.acceptLock(r, from, m.Lock)
 	}
 	if m.Timeout != nil {
 		c.acceptTimeoutQuorum(from, m.Timeout)
@@ -295,7 +297,7 @@ func (c *Core) storeBody(r *round, from protocol.ValidatorID, body *protocol.Blo
 		block.validity = validityInvalid
 	}
 	if block.prepared.GetRank() > r.lock.GetRank() && r.decision == nil {
-		c.adoptLock(block.prepared)
+		c.adoptLock(r, block.prepared)
 		// Status replies with this lock did not count, so they are requested again.
 		c.restart.requestAt = 0
 	}
@@ -303,10 +305,7 @@ func (c *Core) storeBody(r *round, from protocol.ValidatorID, body *protocol.Blo
 }
 
 func (c *Core) handleBlockValidated(e BlockValidated) {
-	for _, r := range []*round{c.current, c.next} {
-		if r == nil {
-			continue
-		}
+	for _, r := range c.listRounds() {
 		if block := r.findBlock(e.Hash); block != nil && block.validity == validityPending {
 			block.validity, block.omitsOverdueBatch = validityValid, e.OmitsOverdueBatch && block.body.Header.Period < firstReducedPeriod
 			if e.Err != nil {
@@ -448,6 +447,6 @@ func (c *Core) obtainBlock(r *round, block *blockState) {
 func (c *Core) validateBlock(r *round, block *blockState) {
 	if block.validity == validityUnknown {
 		block.validity, block.validationStart = validityPending, c.now
-		c.emit(ValidateBlock{Hash: block.hash, Block: block.body, Parent: r.parent, Holders: slices.Clone(block.holders)})
+		c.emit(ValidateBlock{Hash: block.hash, Block: block.body, Parent: r.parent, Ancestors: c.listAncestorManifests(r), Holders: slices.Clone(block.holders)})
 	}
 }

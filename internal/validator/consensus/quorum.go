@@ -21,9 +21,8 @@ func (e *epochState) verifyStakeQuorum(digest protocol.Hash, quorum *protocol.St
 	return e.isQuorum(e.sumStake(quorum.Signers)) && e.VerifyAggregate(digest, quorum)
 }
 
-// acceptLock verifies m and offers it as the lock, unless it adds nothing.
-func (c *Core) acceptLock(from protocol.ValidatorID, m *PrepareQuorum) {
-	r := c.current
+// acceptLock verifies m and offers it as the lock of r, unless it adds nothing. Only routePrepare passes an overlapping round.
+func (c *Core) acceptLock(r *round, from protocol.ValidatorID, m *PrepareQuorum) {
 	if m.Round != r.number || r.decision != nil {
 		return
 	}
@@ -31,27 +30,26 @@ func (c *Core) acceptLock(from protocol.ValidatorID, m *PrepareQuorum) {
 	switch {
 	case block != nil && m.GetRank() <= block.prepared.GetRank():
 		if block.prepared.GetRank() > r.lock.GetRank() {
-			c.offerLock(from, block.prepared)
+			c.offerLock(r, from, block.prepared)
 		}
 	case block == nil && m.GetRank() <= r.lock.GetRank():
 		// A quorum below the lock matters only to justify a proposal that is already known.
-	case m.Period > maxPeriod || !r.epoch.verifyStakeQuorum(c.network.DigestPrepare(m.Round, m.Period, m.Block), &m.Quorum):
+	case m.Period > maxPeriod || !r.epoch.verifyStakeQuorum(digestPrepare(c.network, m.RoundPeriod, r.getSignedParent(), m.Block), &m.Quorum):
 		c.recordFailure(from)
 	default:
-		c.offerLock(from, m)
+		c.offerLock(r, from, m)
 	}
 }
 
 // offerLock adopts the verified quorum m, or asks holder for the body without which it is no lock. An honest
 // holder has that body, and repeats its message until the period ends.
-func (c *Core) offerLock(holder protocol.ValidatorID, m *PrepareQuorum) {
-	r := c.current
+func (c *Core) offerLock(r *round, holder protocol.ValidatorID, m *PrepareQuorum) {
 	block := r.ensureBlock(m.Block)
 	if m.GetRank() > block.prepared.GetRank() {
 		block.prepared = m
 	}
 	if block.isLockable() {
-		c.adoptLock(m)
+		c.adoptLock(r, m)
 		return
 	}
 	request := c.buildRequest(r)
@@ -59,8 +57,7 @@ func (c *Core) offerLock(holder protocol.ValidatorID, m *PrepareQuorum) {
 	c.send(r.epoch, request, holder)
 }
 
-func (c *Core) adoptLock(m *PrepareQuorum) {
-	r := c.current
+func (c *Core) adoptLock(r *round, m *PrepareQuorum) {
 	if block := r.ensureBlock(m.Block); m.GetRank() > block.prepared.GetRank() {
 		block.prepared = m
 	}
@@ -71,12 +68,12 @@ func (c *Core) adoptLock(m *PrepareQuorum) {
 	if m.Period > r.period.Period {
 		c.enterPeriod(m.Period, nil)
 	}
-	if r.hasCurrentLock() {
+	if r == c.current && r.hasCurrentLock() {
 		c.recordQuorumDelay(r.period.prepare.castAt)
 	}
 	// An aggregator also passes on another's quorum, which a faulty one may have sent only to aggregators.
 	if r.period.isAggregator && r.hasCurrentLock() {
-		c.emit(Broadcast{m})
+		c.emit(Broadcast{&PrepareQuorum{BlockQuorum: m.BlockQuorum, Parent: r.getSignedParent()}})
 	}
 }
 
@@ -139,7 +136,7 @@ func (c *Core) acceptTimeoutQuorum(from protocol.ValidatorID, m *TimeoutQuorum) 
 		return
 	}
 	if m.Lock != nil {
-		c.acceptLock(from, m.Lock)
+		c.acceptLock(r, from, m.Lock)
 	}
 	if r.lock.GetRank() < m.GetReportedRank() {
 		return

@@ -18,7 +18,8 @@ type record struct {
 	Justification            *TimeoutQuorum
 	Lock                     *PrepareQuorum
 	Prepare, Commit, Timeout ownVote
-	Retained                 []retainedBlock
+	// Retained ends with the block of an early prepare vote, if there is one. The fence stands in for that vote.
+	Retained []retainedBlock
 }
 
 type retainedBlock struct {
@@ -39,14 +40,18 @@ func (r *record) Code(c *codec.Coder) {
 		vote.block.Code(c)
 		codec.Uint32(c, &vote.lockRank)
 	}
-	codec.List(c, "retained blocks", &r.Retained, maxRetainedBlocks, func(retained *retainedBlock, c *codec.Coder) {
+	codec.List(c, "retained blocks", &r.Retained, maxRetainedBlocks+1, func(retained *retainedBlock, c *codec.Coder) {
 		retained.block.Code(c)
 		retained.committee.Code(c)
 	})
 }
 
+func (r *record) isEarlyBlock(index int) bool {
+	return index >= 0 && index == len(r.Retained)-1 && r.Retained[index].block.Header.Height == r.Round+1
+}
+
 func (r *record) buildSaveAction() SaveRecord {
-	action := SaveRecord{Record: codec.Encode(r)}
+	action := SaveRecord{Record: codec.Encode(r), HasEarlyBlock: r.isEarlyBlock(len(r.Retained) - 1)}
 	for index := range r.Retained {
 		action.Retained = append(action.Retained, r.Retained[index].block.Manifest)
 	}
@@ -64,7 +69,7 @@ func decodeRecord(data []byte) (*record, error) {
 		return nil, fmt.Errorf("vote record is inconsistent: %w", err)
 	}
 	for index := range saved.Retained {
-		if height := saved.Retained[index].block.Header.Height; height != saved.Round {
+		if height := saved.Retained[index].block.Header.Height; height != saved.Round && !saved.isEarlyBlock(index) {
 			return nil, fmt.Errorf("vote record is inconsistent: a retained block has height %d, expected %d", height, saved.Round)
 		}
 	}
@@ -72,7 +77,7 @@ func decodeRecord(data []byte) (*record, error) {
 }
 
 // AuthorizeRecovery returns a replacement for the vote record data, which may be nil, that lifts the
-// empty-disk rule. The validator then counts as one on an old disk until it has applied another block:
+// empty-disk rule. The validator then counts as one on an old disk until Core.MayShowHead:
 // the ledger can fork if such stake and faulty stake together reach 1/3.
 func AuthorizeRecovery(data []byte) (replacement []byte, retained []protocol.Manifest, err error) {
 	saved, err := decodeRecord(data)
@@ -92,6 +97,14 @@ type recorder struct {
 	isDirty, isSaving         bool
 	saveStart                 time.Duration
 	unsavedVotes, savingVotes []*ownVote
+	// savingPeriod and savingLockRank are those of the latest SaveRecord.
+	savingPeriod   RoundPeriod
+	savingLockRank uint32
+}
+
+// isSavingState reports whether the outstanding SaveRecord has roundPeriod, and a lock of lockRank.
+func (r *recorder) isSavingState(roundPeriod RoundPeriod, lockRank uint32) bool {
+	return r.isSaving && r.savingPeriod == roundPeriod && r.savingLockRank == lockRank
 }
 
 func (c *Core) saveRecord() {
@@ -102,6 +115,7 @@ func (c *Core) saveRecord() {
 	recorder.isDirty, recorder.isSaving, recorder.saveStart = false, true, c.now
 	recorder.savingVotes, recorder.unsavedVotes = recorder.unsavedVotes, nil
 	r, p := c.current, c.current.period
+	recorder.savingPeriod, recorder.savingLockRank = p.RoundPeriod, r.lock.GetRank()
 	saved := record{
 		HasRecovered:  !c.restart.isDiskEmpty,
 		RoundPeriod:   p.RoundPeriod,
@@ -112,6 +126,9 @@ func (c *Core) saveRecord() {
 		Timeout:       p.timeout,
 		Retained:      r.listRecordedBlocks(),
 	}
+	if early := c.overlap.earlyBlock; early != nil {
+		saved.Retained = append(saved.Retained, *early)
+	}
 	c.emit(saved.buildSaveAction())
 }
 
@@ -119,9 +136,18 @@ func (c *Core) handleRecordSaved(e RecordSaved) {
 	votes := c.recorder.savingVotes
 	c.recorder.isSaving, c.recorder.savingVotes = false, nil
 	c.timing.saveDurations.Add(c.now - c.recorder.saveStart)
-	r := c.current
+	for _, r := range c.listRounds() {
+		votes = r.cancelIncompletePrepare(votes, e.IncompleteManifests)
+	}
+	for _, vote := range votes {
+		c.signVote(vote)
+	}
+}
+
+// cancelIncompletePrepare has the retained blocks with one of manifests validated again, and returns votes without a prepare vote for one.
+func (r *round) cancelIncompletePrepare(votes []*ownVote, manifests []protocol.Hash) []*ownVote {
 	for _, block := range r.retained {
-		if !slices.Contains(e.IncompleteManifests, block.body.Header.GetProposedManifestHash()) {
+		if !slices.Contains(manifests, block.body.Header.GetProposedManifestHash()) {
 			continue
 		}
 		if block.validity == validityValid {
@@ -131,9 +157,7 @@ func (c *Core) handleRecordSaved(e RecordSaved) {
 			votes = slices.DeleteFunc(votes, func(vote *ownVote) bool { return vote == prepare })
 		}
 	}
-	for _, vote := range votes {
-		c.signVote(vote)
-	}
+	return votes
 }
 
 // restoreRecord loads the record found at start into its round, once that round is current.
@@ -143,6 +167,9 @@ func (c *Core) restoreRecord() {
 		return
 	}
 	c.recorder.unrestored = nil
+	if last := len(saved.Retained) - 1; saved.isEarlyBlock(last) {
+		c.overlap.earlyBlock, saved.Retained = &saved.Retained[last], saved.Retained[:last]
+	}
 	if saved.Round < r.number {
 		return
 	}
@@ -150,17 +177,20 @@ func (c *Core) restoreRecord() {
 		c.enterPeriod(saved.Period, saved.Justification)
 	}
 	if saved.Lock != nil {
-		c.adoptLock(saved.Lock)
+		c.adoptLock(r, saved.Lock)
 	}
 	// The timeout is cast again, because the fence permits no other vote in this period.
 	r.period.prepare, r.period.commit = saved.Prepare, saved.Commit
 	for index := range saved.Retained {
-		retained := &saved.Retained[index]
-		block := r.ensureBlock(retained.committee.Block)
-		block.body = &retained.block
-		if len(retained.committee.Quorum.Votes) > 0 {
-			block.committee = &retained.committee
-			r.retainBlock(block)
-		}
+		r.restoreBlock(&saved.Retained[index])
+	}
+}
+
+func (r *round) restoreBlock(retained *retainedBlock) {
+	block := r.ensureBlock(retained.committee.Block)
+	block.body = &retained.block
+	if len(retained.committee.Quorum.Votes) > 0 {
+		block.committee = &retained.committee
+		r.retainBlock(block)
 	}
 }

@@ -57,7 +57,10 @@ func newRestartState(nonce Nonce, isDiskEmpty, awaitsLaunch bool, claimTime prot
 // MayShowHead reports whether clients may see the head, a balance or the absence of a transfer. Before
 // that, the validator might show less than it showed before its restart. It never becomes false again.
 func (c *Core) MayShowHead() bool {
-	return c.restart.isComplete && c.head.Header.Height >= c.restart.fence.Round
+	// A validator on an old disk counts as faulty until then, because it can hide the lock of a commit vote. An early
+	// prepare quorum permits such a vote in the round after the fence.
+	mayHideLock := c.current.number == c.restart.fence.Round+1 && c.current.isPipelined
+	return c.restart.isComplete && c.head.Header.Height >= c.restart.fence.Round && !mayHideLock
 }
 
 // mayTimeOut reports whether the validator may sign anything in r.
@@ -69,8 +72,14 @@ func (c *Core) mayTimeOut(r *round) bool {
 // before its restart.
 func (c *Core) mayVote(r *round) bool {
 	fence, roundPeriod := c.restart.fence, r.period.RoundPeriod
+	// The validator may have been in the round after the fence. If that is pipelined, a lock there does not show that
+	// a quorum was too, so the rounds that overlap it count as well.
+	lastRound := fence.Round + 1
+	if c.overlap.lastPipelinedRound >= lastRound {
+		lastRound += maxOverlappingRounds
+	}
 	isFenced := roundPeriod.Round == fence.Round && roundPeriod.Period <= fence.Period+1 ||
-		roundPeriod.Round == fence.Round+1 && roundPeriod.Period == 0
+		roundPeriod.Round <= lastRound && roundPeriod.Period == 0
 	return c.mayTimeOut(r) && !isFenced
 }
 
@@ -105,7 +114,7 @@ func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 		c.acceptCommitQuorum(from, m.Commit)
 	}
 	if m.Lock != nil {
-		c.acceptLock(from, m.Lock)
+		c.acceptLock(c.current, from, m.Lock)
 	}
 	if m.Timeout != nil {
 		c.acceptTimeoutQuorum(from, m.Timeout)

@@ -17,6 +17,9 @@ type round struct {
 	epoch      *epochState
 	parent     *protocol.Block
 	parentHash protocol.Hash
+	// isPipelined means that the round may start on a committee quorum, and have early prepare votes. Every validator
+	// computes the same value.
+	isPipelined bool
 	// seedSignature is nil until the epoch's seed is known.
 	seedSignature *protocol.BLSSignature
 	seed          protocol.Hash
@@ -142,26 +145,19 @@ func (r *round) buildDraw(role sortition.Role, period uint32, step uint8) sortit
 	return sortition.Draw{RoundSeed: r.seed, Period: period, Step: step, Role: role}
 }
 
-// findRound returns the current or the next round if it has number, or nil.
-func (c *Core) findRound(number uint64) *round {
-	switch {
-	case number == c.current.number:
-		return c.current
-	case c.next != nil && number == c.next.number:
-		return c.next
-	}
-	return nil
-}
-
 // isUndecided reports whether votes in r can still matter.
 func (c *Core) isUndecided(r *round) bool { return c.lag.provenHeight < r.number }
 
 func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round {
 	r := &round{number: parent.Header.Height + 1, parent: parent, parentHash: parentHash}
 	r.epoch = c.getEpoch(r.number)
+	r.isPipelined = c.isChildPipelined(parent)
+	if r.isPipelined {
+		c.overlap.lastPipelinedRound = max(c.overlap.lastPipelinedRound, r.number)
+	}
 	r.period = &period{
 		RoundPeriod: RoundPeriod{Round: r.number},
-		isMuted:     slices.Contains(c.nextParents, parentHash),
+		isMuted:     c.overlap.startedRounds[parentHash] > 0,
 		start:       c.clock.computeRoundStart(parent.Header.NextRoundTime, c.parameters.GetRoundInterval(&parent.Header)),
 	}
 	c.buffer.needsReplay = true
@@ -189,26 +185,26 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 			c.clock.addSample(head.Header.Timestamp, previous.parent.Header.Timestamp, *block.arrivalTime)
 		}
 	}
-	if c.next != nil && c.next.parentHash == hash {
-		c.current = c.next
-	} else {
-		c.current = c.newRound(&head.Block, hash)
-	}
+	c.enterRound(&head.Block, hash)
 	p := c.current.period
-	p.isInterrupted = previous != nil && previous.hadOutage
+	p.isInterrupted = p.isInterrupted || previous != nil && previous.hadOutage
 	if previous != nil && !previous.isApplying && !p.hasTimers {
 		// Catch-up probably has the next block too, so a proposal now would be wasted.
 		p.start = max(p.start, c.now+c.timing.getMessageDelay())
 	}
 	if p.hasTimers {
+		// The quorum of an early prepare vote keeps its time to arrive.
+		resendAt := p.resendAt
 		c.startPeriodTimer(p)
+		p.resendAt = max(p.resendAt, resendAt)
 	}
-	c.next, c.nextParents, c.prober = nil, nil, prober{nextIndex: c.prober.nextIndex}
+	c.prober = prober{nextIndex: c.prober.nextIndex}
 	c.cancelVoteCopies()
 	c.epochs = slices.DeleteFunc(c.epochs, func(epoch *epochState) bool { return epoch.number < c.parameters.GetEpoch(head.Header.Height) })
 	c.buffer.needsReplay = true
 	c.openSeedCollector()
 	c.restoreRecord()
+	c.settleEarlyPrepare()
 	// Possibly nobody has applied the proven block, so catch-up alone cannot be relied on to deliver it.
 	if c.lag.provenHeight == c.current.number {
 		c.adoptDecision(c.lag.provenPeer, c.lag.proof)
@@ -244,7 +240,7 @@ func (c *Core) startTimers(r *round) bool {
 	return p.hasTimers
 }
 
-// startPeriodTimer runs again when an overlapped round becomes current, because no stake vote was
+// startPeriodTimer runs again when an overlapped round becomes current, because no commit vote was
 // possible before.
 func (c *Core) startPeriodTimer(p *period) {
 	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now)+p.timers.validation)
@@ -263,25 +259,6 @@ func (p *period) getStepStart(step uint8) time.Duration {
 // before most of the committee has reached that step.
 func (c *Core) hasReachedStep(p *period, step uint8) bool {
 	return step == 0 || c.hasReached(p.getStepStart(step))
-}
-
-// advanceOverlap runs the next round on the block that the current round will probably certify.
-func (c *Core) advanceOverlap() {
-	r := c.current
-	var parent *blockState
-	if r.decision != nil {
-		parent = r.findBlock(r.decision.Block)
-	} else if r.lock != nil {
-		parent = r.findBlock(r.lock.Block)
-	}
-	if parent == nil || parent.validity != validityValid {
-		return
-	}
-	if c.next == nil || c.next.parentHash != parent.hash {
-		c.next = c.newRound(parent.body, parent.hash)
-		c.nextParents = append(c.nextParents, parent.hash)
-	}
-	c.advanceSelection(c.next)
 }
 
 // isAfterDecision reports whether the period of committee is too late for a certificate with r.decision.

@@ -26,6 +26,7 @@ func BenchmarkRound(b *testing.B) {
 	scenario.UsesRealCryptography = true
 	keys, err := simulation.NewModel(&scenario)
 	require.NoError(b, err)
+	fillKeyCaches(keys[0])
 	for name, isAggregator := range map[string]bool{"ordinary": false, "aggregator": true} {
 		b.Run(name, func(b *testing.B) {
 			f := newVotingFixtureWithKeys(b, keys)
@@ -50,6 +51,20 @@ func BenchmarkRound(b *testing.B) {
 			}
 			b.ReportMetric(cpuTime.Seconds()*1000/float64(b.N), "cpu-ms/op")
 		})
+	}
+}
+
+// fillKeyCaches does the work that a validator does once for each snapshot.
+func fillKeyCaches(keys consensus.Cryptography) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 200 {
+		var quorum protocol.StakeQuorum
+		for _, validator := range keys.GetSnapshot().Validators {
+			if random.IntN(3) > 0 {
+				quorum.Signers.Add(validator.ID)
+			}
+		}
+		keys.VerifyAggregate(protocol.Hash{}, &quorum)
 	}
 }
 
@@ -94,7 +109,7 @@ func (f *fixture) buildRoundMessages(isAggregator bool) (messages []encodedMessa
 	buildQuorum := func(votes []consensus.DecodedVote) consensus.BlockQuorum {
 		return consensus.BlockQuorum{RoundPeriod: f.getRoundPeriod(), Block: proposal.Priority.Block, Quorum: protocol.StakeQuorum{Signers: signers, Signature: f.keys[0].AggregateVotes(votes)}}
 	}
-	addMessage(1, &consensus.PrepareQuorum{BlockQuorum: buildQuorum(prepares)})
+	addMessage(1, &consensus.PrepareQuorum{BlockQuorum: buildQuorum(prepares), Parent: f.getHeadHash()})
 	addMessage(1, &consensus.CommitQuorum{BlockQuorum: buildQuorum(commits)})
 	return messages
 }

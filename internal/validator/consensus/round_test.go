@@ -120,7 +120,7 @@ func TestExactlyTwoThirdsOfStakeIsNoQuorum(t *testing.T) {
 	lock := f.buildLock(0, protocol.Hash{1})
 	for _, signerCount := range []int{6, 7} {
 		short := *lock
-		short.Quorum = f.signQuorum(f.config.Network.DigestPrepare(lock.Round, 0, lock.Block), 1, 1+signerCount)
+		short.Quorum = f.signQuorum(f.config.Network.DigestPrepareOnParent(lock.Round, 0, lock.Parent, lock.Block), 1, 1+signerCount)
 		f.receive(1, &short)
 		expectSent[*consensus.CommitVote](f, signerCount == 7, "on a prepare quorum of 6 or 7 of 9")
 	}
@@ -238,5 +238,23 @@ func TestRunnerUpBuildsOnlyWithoutABetterProposal(t *testing.T) {
 		if isBuilt := f.hasBuildAction(); isBuilt == hasBetterProposal {
 			t.Errorf("a block is built: %t, with a better proposal: %t", isBuilt, hasBetterProposal)
 		}
+	}
+}
+
+func TestTimeoutSharesOnlyAWriteWithItsPeriodAndLock(t *testing.T) {
+	for name, change := range map[string]func(*fixture){
+		"nothing": func(*fixture) {},
+		"period":  func(f *fixture) { f.receive(1, f.buildTimeoutQuorum(1, nil)) },
+		"lock":    func(f *fixture) { f.receive(1, f.buildLock(0, protocol.Hash{1})) },
+	} {
+		f := newVotingFixture(t, 9)
+		f.receive(1, f.buildTimeoutQuorum(0, nil))
+		f.defersSaves = true
+		f.selectProposal(f.buildProposal(initialWall), 0)
+		change(f)
+		f.wait(time.Minute)
+		expectSent[*consensus.TimeoutVote](f, false, "before any write")
+		f.handle(consensus.RecordSaved{})
+		expectSent[*consensus.TimeoutVote](f, name == "nothing", "after the prepare vote's write and a change of "+name)
 	}
 }

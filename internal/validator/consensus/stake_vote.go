@@ -56,7 +56,9 @@ func (c *Core) advancePrepare(r *round) {
 	if !slices.Contains(r.retained, block) {
 		block.committee = quorum
 	}
-	c.recordSelectionDelay(quorum.Quorum.Step)
+	if r == c.current {
+		c.recordSelectionDelay(quorum.Quorum.Step)
+	}
 	r.retainBlock(block)
 	r.period.prepare.block = block.hash
 	c.castVote(&r.period.prepare)
@@ -71,6 +73,12 @@ func (c *Core) castTimeout() {
 	isOutdated := p.timeout.message != nil && p.timeout.lockRank < r.lock.GetRank()
 	if !p.timeout.isCast || isOutdated {
 		p.timeout.lockRank, p.timeout.message = r.lock.GetRank(), nil
+		if c.recorder.isSavingState(p.RoundPeriod, p.timeout.lockRank) {
+			// The fence stands in for the timeout itself, so a slow disk need not write twice.
+			p.timeout.isCast, p.timeout.castAt = true, c.now
+			c.recorder.savingVotes = append(c.recorder.savingVotes, &p.timeout)
+			return
+		}
 		c.castVote(&p.timeout)
 	}
 }
@@ -82,9 +90,13 @@ func (c *Core) castVote(vote *ownVote) {
 	c.recorder.isDirty = true
 }
 
-// signVote signs and sends a durable vote, unless its period has ended.
+// signVote signs and sends a durable vote, unless its period has ended or its round is discarded.
 func (c *Core) signVote(vote *ownVote) {
-	r, p := c.current, c.current.period
+	r := c.current
+	if next := c.findRound(r.number + 1); next != nil && vote == &next.period.prepare {
+		r = next
+	}
+	p := r.period
 	if !c.isUndecided(r) || r.epoch.self == nil {
 		return
 	}
@@ -92,7 +104,7 @@ func (c *Core) signVote(vote *ownVote) {
 	targets := slices.Clone(p.aggregators)
 	switch vote {
 	case &p.prepare:
-		message := &PrepareVote{BlockVote: fields}
+		message := &PrepareVote{BlockVote: fields, Parent: r.getSignedParent()}
 		r.epoch.signBlockVote(&message.BlockVote, message.Digest(c.network))
 		vote.message = message
 	case &p.commit:

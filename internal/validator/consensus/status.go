@@ -98,7 +98,7 @@ func (c *Core) GetStatus() Status {
 	status.Phase, status.Reason = c.describePhase(status.Beacon)
 	status.ClockConflict = c.clock.describeConflict()
 	if status.IsDiskEmpty {
-		status.Reason += "; the data directory began empty, so this validator neither votes nor answers status requests until the others certify a block"
+		status.Reason += "; the data directory began empty, so this validator neither votes nor answers status requests until the others certify a block, or two in short rounds"
 	}
 	return status
 }

@@ -15,6 +15,9 @@ const (
 	minStepTimeout         = 150 * time.Millisecond
 	minValidationTimeout   = 2 * time.Second
 	maxResendInterval      = time.Second
+	// Rounds of an interval below shortIntervalLimit spend more messages to save time. Longer ones keep their interval
+	// without that, and would only add load when they are late.
+	shortIntervalLimit = time.Second
 	// After period 0, the message delay is half the probed round trip, within these bounds.
 	minProbedDelay, maxProbedDelay = 200 * time.Millisecond, 10 * time.Second
 	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
@@ -100,8 +103,8 @@ func (t *timing) computeTimers(period uint32, roundTrip time.Duration) periodTim
 	}
 	timers := periodTimers{priority: priority, step: step, validation: max(4*step, minValidationTimeout)}
 	timers.stakeVote = timers.validation
-	if period == 0 && !t.contention.IsContended() {
-		// In short rounds a split decides the longest waits. In long ones, step 0 also needs time to execute a large block.
+	if period == 0 && t.interval < shortIntervalLimit && !t.contention.IsContended() {
+		// In short rounds a split decides the longest waits. The block's execution takes a share of the interval.
 		timers.stepAdvance = max(step-max(delay, t.interval/3), 0)
 	}
 	if period > 0 {

@@ -167,16 +167,16 @@ func (p *Pool) OnCommit(block *protocol.Block) {
 }
 
 func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {
-	// A proposal on a parent that is only prepared is two blocks above the head.
-	next, second := p.config.Ledger.GetBlockLimits(block.Header.Height+1), p.config.Ledger.GetBlockLimits(block.Header.Height+2)
+	// A proposal of an overlapping round is up to three blocks above the head. Limits change only between epochs.
+	next, last := p.config.Ledger.GetBlockLimits(block.Header.Height+1), p.config.Ledger.GetBlockLimits(block.Header.Height+3)
 	return dataplane.BlockApplied{
 		Height: block.Header.Height, Timestamp: block.Header.Timestamp, Proposer: block.Header.Proposer, Manifest: block.Manifest,
 		RoundInterval: p.getRoundInterval(&block.Header),
 		// Turns are timed in the versions whose round interval can change.
 		HasTimedTurns: p.config.Ledger.Head().Registry.Version.Rules().CommitsRoundInterval,
 		NextLimits: dataplane.BlockLimits{
-			ByteCount: int(min(next.Bytes, second.Bytes)), BatchCount: int(min(next.BatchCount, second.BatchCount)),
-			EntryCount: min(p.config.Ledger.GetMaxEntries(block.Header.Height+1), p.config.Ledger.GetMaxEntries(block.Header.Height+2)),
+			ByteCount: int(min(next.Bytes, last.Bytes)), BatchCount: int(min(next.BatchCount, last.BatchCount)),
+			EntryCount: min(p.config.Ledger.GetMaxEntries(block.Header.Height+1), p.config.Ledger.GetMaxEntries(block.Header.Height+3)),
 		},
 	}
 }

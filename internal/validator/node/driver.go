@@ -161,8 +161,12 @@ func (n *node) broadcastMessage(message consensus.Message) {
 func (n *node) saveVoteRecord(ctx context.Context, round uint64, action consensus.SaveRecord) error {
 	startTime := time.Now()
 	var saved consensus.RecordSaved
-	for _, manifest := range action.Retained {
-		if !n.ledger.RetainBatches(round, manifest) {
+	for index, manifest := range action.Retained {
+		height := round
+		if action.HasEarlyBlock && index == len(action.Retained)-1 {
+			height++
+		}
+		if !n.ledger.RetainBatches(height, manifest) {
 			saved.IncompleteManifests = append(saved.IncompleteManifests, manifest.Hash(n.network))
 		}
 	}

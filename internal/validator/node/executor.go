@@ -19,7 +19,7 @@ var errSuperseded = errors.New("block is superseded")
 // executionRetryInterval separates attempts to execute a block after a stored batch proved damaged.
 const executionRetryInterval = 20 * time.Millisecond
 
-// executeBlock executes the manifest at height on parentHash, which is the head or an executed child of it.
+// executeBlock executes the manifest at height on parentHash, which is the head or an executed descendant of it.
 func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp protocol.Time, manifest protocol.Manifest) (*ledger.Execution, error) {
 	for {
 		head := n.ledger.Head()
@@ -67,7 +67,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 			ProposerProof: request.ProposerProof,
 			SeedSignature: request.SeedSignature,
 		},
-		Manifest: request.LimitManifest(n.batchSource.SelectBatches(request.Parent.Manifest)),
+		Manifest: request.LimitManifest(n.batchSource.SelectBatches(request.Ancestors...)),
 	}
 	height := request.Parent.Header.Height + 1
 	block.Manifest = n.ledger.TrimManifest(height, block.Manifest)
@@ -140,7 +140,7 @@ func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBloc
 	case err == nil:
 		return consensus.BlockValidated{
 			Hash:              request.Hash,
-			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block, arrivalTime, request.Parent.Manifest),
+			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block, arrivalTime, request.Ancestors...),
 		}, true
 	case verify.GetCause(err) != "" || errors.Is(err, ledger.ErrInvalidBlock) || errors.Is(err, dataplane.ErrInvalidBatch):
 		n.logger.Warn("proposed block is invalid", "height", request.Block.Header.Height, "proposer", request.Block.Header.Proposer, "error", err)

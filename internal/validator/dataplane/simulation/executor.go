@@ -48,7 +48,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) {
 		if request.Period == 0 && n.core.HasMissedBatches(n.now) {
 			return
 		}
-		manifest = request.LimitManifest(n.core.SelectBatches(n.now, request.Parent.Manifest))
+		manifest = request.LimitManifest(n.core.SelectBatches(n.now, request.Ancestors...))
 	}
 	if n.attack != nil {
 		manifest = n.attack.falsifyManifest(manifest)
@@ -131,9 +131,9 @@ func (n *node) omitsOverdueBatch(c *candidate) bool {
 	if c.Header.Period > 0 || n.isBooting() {
 		return false
 	}
-	parentManifest := c.validation.Parent.Manifest
-	n.handleEvent(dataplane.BlockProposed{ArrivalTime: c.arrivalTime, Manifests: []protocol.Manifest{c.Manifest, parentManifest}})
-	return slices.ContainsFunc(n.core.ListOverdueBatches(c.arrivalTime, c.Manifest, parentManifest), func(hash protocol.Hash) bool {
+	ancestors := c.validation.Ancestors
+	n.handleEvent(dataplane.BlockProposed{ArrivalTime: c.arrivalTime, Manifests: append([]protocol.Manifest{c.Manifest}, ancestors...)})
+	return slices.ContainsFunc(n.core.ListOverdueBatches(c.arrivalTime, c.Manifest, ancestors...), func(hash protocol.Hash) bool {
 		return n.hasNewTransfer(n.simulator.batches[hash])
 	})
 }
