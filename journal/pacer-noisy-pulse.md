@@ -57,3 +57,16 @@ The expected failure's pulse equals an exact one on a link of 33 MB/s, so only a
 | At most 130% after six margins | That test passes, but 19,914 pulses of 50 ms prove under 85% instead of 13,962, and a larger error still overshoots |
 
 Both also fail `TestNextPulseUndoesARiseAboveTheLink`, which needs the same pulse to overshoot. Neither was kept. Raising the rate only once two pulses agree would halve the speed of each ramp; it was not built.
+
+## A rate that is too high without a backlog
+
+A link fell to 12 MB/s with a queue of 5 ms, under a load of 16 MB/s and a rate of 92. No backlog started a pulse, and the queue was too short to measure, so the rate stayed at 766% of the link.
+`lossSample` now sends 35 padded pings among the other packets, and lowers the rate to what arrived, but not below the initial one. Pulses then take over.
+
+| Attempt | Runs with a rate within 115% of the link | On a path with 15% random loss |
+| --- | --- | --- |
+| A ping every 5 ms | 0 of 12: each preceded a burst, and found the queue empty | Not separated |
+| A ping after a random number of bytes; the interval doubles after each fall | 12 of 12 | 1 of 12 runs lost a fifth of the load, because pulses fail under such loss too |
+| **The same, less the loss of the ordinary trains, with no backoff** | 30 of 30 | 29 of 30 lost nothing, and one 4% |
+
+A load so smooth that the queue never empties loses the trains' pings too, and is taken for random loss. Receivers' packet counts were not used: among 2,000 validators, seven peers get about ten packets a second.

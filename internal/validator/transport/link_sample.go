@@ -39,6 +39,7 @@ type pingTrain struct {
 // The timestamps differ from each other, and from those of other pings that are sent at the same time.
 func (p pingTrain) getTimestamp() instant       { return p.sentAt - 4 }
 func (p pingTrain) getPaddedTimestamp() instant { return p.sentAt - 5 }
+func (p pingTrain) getLossTimestamp() instant   { return p.sentAt - 6 }
 
 // trainDelays are the one-way delays of a train's pings to one peer. They include the offset between the clocks.
 // The highest usually stands for the train: unlike the lowest, it does not depend on whether jitter reorders packets.
@@ -157,6 +158,7 @@ func (c *RateControl) sendTrain(now instant) {
 
 // RecordPong takes the answer of id to the ping of timestamp, which arrived at arrival by the clock of id.
 func (c *RateControl) RecordPong(id protocol.ValidatorID, timestamp, arrival, now instant) {
+	c.loss.recordPong(id, timestamp)
 	s := &c.sample
 	known := s.findPeer(id)
 	trainIndex := slices.IndexFunc(s.trains, func(train pingTrain) bool {

@@ -67,7 +67,7 @@ type WeightedPeer struct {
 // The rate rises only by a pulse: a backlog's first bytes leave early, between two ping trains, and the
 // trains' distance on arrival shows how fast the link carried them. A pulse is bounded in bytes, so it cannot
 // overflow the link however late the answers come. The next pulse can undo a rise. Otherwise the rate falls only if a pause
-// removes the queue that it caused.
+// removes the queue that it caused, or if the link drops packets.
 //
 // It has no socket, clock or lock.
 type RateControl struct {
@@ -80,6 +80,7 @@ type RateControl struct {
 
 	isFixed bool
 	sample  linkSample
+	loss    lossSample
 	// previous marks the start of the latest interval, and previousQueueDelay is its measurement, if any.
 	previous           pingTrain
 	previousQueueDelay time.Duration
@@ -122,8 +123,11 @@ func (c *RateControl) RecordPacket(length int, now instant) { c.pacer.RecordPack
 // advanceSampling starts or ends a sample, while backlogBytes wait for the pacer. It sends no ping while the link is far from busy.
 func (c *RateControl) advanceSampling(backlogBytes int, now instant) {
 	pacer := &c.pacer
+	if c.isFixed {
+		return
+	}
+	c.advanceLossSample(backlogBytes, now)
 	switch trains := c.sample.trains; {
-	case c.isFixed:
 	case pacer.pulseBytes > 0:
 		if c.isPulseComplete(backlogBytes, now) || backlogBytes == 0 {
 			if pacer.sentBytes-trains[0].sentBytes >= pacer.pulseBytes && backlogBytes > 0 {
@@ -198,6 +202,7 @@ func (c *RateControl) startSampleIfBusy(backlogBytes int, now instant) {
 
 func (c *RateControl) finishSample(now instant) {
 	sample := &c.sample
+	c.loss.recordTrain(sample)
 	answered := sample.listMeasured(beforePulse)
 	queueDelay, undrainedRate := time.Duration(0), c.undrainedRate
 	c.undrainedRate = 0

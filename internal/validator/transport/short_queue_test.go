@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
 )
 
@@ -34,7 +33,6 @@ func TestSendingRateBehindAShortQueue(t *testing.T) {
 // The offered load is above the link's rate and below the sending rate, so no backlog starts a pulse.
 func TestOverestimatedRateFallsBehindAShortQueue(t *testing.T) {
 	t.Parallel()
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		conditions := transporttest.Conditions{Delay: 20 * time.Millisecond}
 		l := newLinkLoad(t, 3, conditions)
@@ -43,9 +41,8 @@ func TestOverestimatedRateFallsBehindAShortQueue(t *testing.T) {
 		l.Network.SetConditions(conditions)
 		l.offerLoad(16, 4*time.Second)
 		if percentage := l.Transports[0].GetSendRate() * 100 / conditions.SendBytesPerSecond; percentage > 115 {
-			violation = fmt.Errorf("the rate is %d%% of the link, expected at most 115%%", percentage)
+			t.Errorf("the rate is %d%% of the link, expected at most 115%%", percentage)
 		}
 		l.collectResults()
 	})
-	require.ExpectFailure(t, "pacer-noisy-pulse", violation)
 }
