@@ -9,6 +9,6 @@ func init() {
 	messageFormats = append(messageFormats, func(c *codec.Coder, message *Message) {
 		var flags uint16
 		codec.Uint16(c, &flags)
-		codeKindAndFields(c, message)
+		codeExtendedMessage(c, message)
 	})
 }
