@@ -38,6 +38,9 @@ All on three cores of a shared 32-vCPU AMD EPYC virtual machine.
 | --- | --- |
 | `BenchmarkRound`, 100 blocks, `GOMAXPROCS=2`, four alternating runs: CPU time for a transfer | 6.5 to 7.2 µs before, and 5.5 to 7.1 µs after |
 | The same: execution of a block | 8.8 to 10.4 ms before, and 8.8 to 9.7 ms after |
+| Five more alternating runs of 80 blocks, while the host's load average rose to 100 | 5.6 to 7.2 µs before, and 6.1 to 7.0 µs after |
+| Six runs of both at the same time, on one core each | 4.9 to 6.1 µs before, and 4.5 to 5.9 µs after |
+| The noise exceeds the change, so: the share of the state table and the counters in those six profiles | 0.4% |
 | `BenchmarkMillionRows`, with values of 96 bytes, in three runs: writing them | 0.19 s |
 | A lookup, with its leaf in the cache; without | 0.6 µs; 6.5 µs |
 | A listing of 1,000 rows | 0.2 ms |
