@@ -1,60 +1,69 @@
 package dataplane
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// journal/listing.md has the measurements behind these values.
 const (
-	// A batch's score rises with each sampled validator that holds it and falls with each that does not. At
-	// decisiveScore it is confirmed, and at minus that it is refuted. Faulty stake of 30% gets a wrong verdict 3% of the time.
-	// A score falls to minScore, so that further samples rarely overturn a refutation by chance.
-	decisiveScore, minScore = 4, -8
-	// A reopened verdict is never final, and a denial weighs more. suspectDenialWeight separates a batch that half of
-	// stake holds from one that 30% of stake denies. strictDenialWeight needs 80% of stake, so it applies only on evidence
-	// that denials cannot create.
-	suspectDenialWeight, strictDenialWeight = 1.5, 4
-	// A sender whose batch stays refuted loses its credibility for distrustDuration.
+	// The latest maxAnswerCount answers decide about a batch.
+	minAnswerCount, maxAnswerCount = 8, 32
+	// confirmedPercent of at least minAnswerCount confirm it. A quarter of stake can deny that, so it is a shortcut and never a requirement.
+	confirmedPercent = 80
+	// An excess of decisiveMargin answers on one side is unlikely to be chance.
+	decisiveMargin = 4
+	// A sender whose trusted batch is refuted is not trusted for distrustDuration.
 	distrustDuration = time.Minute
-	// While the unconfirmed batches are all listed on trust and have under minUrgentBytes, one sample in
-	// slowQueryInterval is enough.
-	minUrgentBytes, slowQueryInterval = 512 << 10, 250 * time.Millisecond
+	// While no batch is in doubt, one sample in slowQueryInterval is enough.
+	slowQueryInterval = 250 * time.Millisecond
 	// maxQueriesPerSample messages cover a backlog of batches.
 	maxQueriesPerSample = 4
-	// A sender's Probe says for disputeLifetime that no quorum holds a batch.
-	disputeLifetime = 3 * time.Second
 )
 
 // evidence is what is known of how widely a batch is held. Only availability changes it.
 type evidence struct {
-	score float64
-	// queryTime is that of the latest query, or the earliest for the first.
+	// answers has a set bit for each of the latest answerCount answers that holds the batch.
+	answers     uint32
+	answerCount int
+	// queryTime is the earliest time of the next query.
 	queryTime time.Duration
-	// listableTime is from when it may be proposed or never.
+	// listableTime is from when it may be proposed, or never.
 	listableTime time.Duration
-	disputeEnd   time.Duration
-	isRejected   bool
-	// denialWeight is 1 until the verdict is reopened.
-	denialWeight float64
+	// isTrusted reports that it was listable before any answer.
+	isTrusted bool
 }
 
-func (e *evidence) isConfirmed() bool { return e.score >= decisiveScore }
+// computeMargin returns the answers that hold the batch minus those that do not.
+func (e *evidence) computeMargin() int { return 2*bits.OnesCount32(e.answers) - e.answerCount }
 
-func (e *evidence) isRefuted() bool { return e.score <= -decisiveScore }
+func (e *evidence) isConfirmed() bool {
+	return e.answerCount >= minAnswerCount && 100*bits.OnesCount32(e.answers) >= confirmedPercent*e.answerCount
+}
 
-func (e *evidence) isReopened() bool { return e.denialWeight > 1 }
+func (e *evidence) isRefuted() bool { return e.computeMargin() <= -decisiveMargin }
 
-func (e *evidence) isDecided() bool { return e.isRejected || e.isConfirmed() && !e.isReopened() }
+// isInDoubt reports that further answers may soon change whether the batch is listable.
+func (e *evidence) isInDoubt() bool {
+	return !e.isConfirmed() && (!e.isTrusted || e.computeMargin() < e.answerCount)
+}
 
 // availability decides which batches a proposal may list: only those that its voters can hold in time.
 //
-// It asks random validators, by stake, which of the batches they hold, so it trusts no sender's claim. That takes a
-// round trip, so a batch that a broadcast without backlog delivered in time is listed at once, until it is refuted.
+// It asks random validators, by stake, which of the batches they hold, so it trusts no sender's claim. A batch is listable
+// once it is confirmed, or one repair time after a majority held it. That takes a round trip, so a timely batch of a trusted
+// sender is listable at once. No verdict is final: sampling goes on until the batch leaves.
+//
+// While a block is overdue, perhaps only one side of a partition answers, so silence then counts as a denial.
 type availability struct {
 	*environment
-	// queries are those of the last lossTimeout, in send order.
+	// repairTime is the time in which a validator notices and repairs an incomplete broadcast.
+	repairTime time.Duration
+	// queries await their reply, and are in send order.
 	queries      []*query
 	lastNonce    uint32
 	distrustEnds table[protocol.ValidatorID, time.Duration]
@@ -68,19 +77,22 @@ type query struct {
 	sendTime time.Duration
 }
 
-// addBatch takes a new batch, and the time from which it is listed on trust, or never. A trusted batch is
-// sampled only once the others should have it, given the spread of a broadcast's arrivals.
+// addBatch takes a new batch, and the time from which it is listable if its sender is trusted, or never. A trusted
+// batch is sampled only once the others should have it, given the spread of a broadcast's arrivals.
 func (a *availability) addBatch(held *heldBatch, listableTime, spread time.Duration) {
-	held.evidence = evidence{listableTime: listableTime, queryTime: distantPast, disputeEnd: distantPast, denialWeight: 1}
-	if a.isDistrusted(held.sender) {
-		held.score, held.listableTime = 1-decisiveScore, never
-	}
-	if held.listableTime != never {
-		held.queryTime = listableTime + spread/2
+	held.evidence = evidence{listableTime: never, queryTime: distantPast}
+	if listableTime != never && !a.isDistrusted(held.sender) {
+		held.evidence = evidence{listableTime: listableTime, queryTime: listableTime + spread/2, isTrusted: true}
 	}
 }
 
-// distrustSender makes its further batches need more evidence, and lists none on trust.
+// requireConfirmation restarts the repair time of a batch whose repairs are paused or failing.
+func (a *availability) requireConfirmation(held *heldBatch) {
+	if !held.isConfirmed() {
+		held.listableTime, held.isTrusted = never, false
+	}
+}
+
 func (a *availability) distrustSender(sender *peer) {
 	*a.distrustEnds.obtain(sender.id) = a.now + distrustDuration
 }
@@ -90,83 +102,46 @@ func (a *availability) isDistrusted(sender *peer) bool {
 	return sender != nil && a.now < *a.distrustEnds.obtain(sender.id)
 }
 
-func (a *availability) confirmBatch(held *heldBatch) {
-	held.score, held.listableTime, held.disputeEnd = decisiveScore, min(held.listableTime, a.now), distantPast
-}
-
-// reopenVerdict samples a batch until it leaves. It stays listable until it is refuted, because the suspicion may be
-// a faulty proposer's work. The window counts the acknowledgments of this validator's own broadcasts instead.
-func (a *availability) reopenVerdict(held *heldBatch, denialWeight float64) {
-	if held.broadcastTime == 0 {
-		held.denialWeight = max(held.denialWeight, denialWeight)
-	}
-}
-
-// reopenVerdicts covers the batches that blocks have long passed over. One query covers many batches, so a run of
-// faulty samples confirms them all, and they would wait for this validator's next proposal.
-func (a *availability) reopenVerdicts(batches []*heldBatch) {
-	for _, held := range batches {
-		if a.now-held.listableTime > a.stretchTimeout(lossTimeout) {
-			a.reopenVerdict(held, suspectDenialWeight)
-		}
-	}
-}
-
-// disputeBatch notes that the batch's own sender lacks a quorum for it. A sample cannot show that in a partition,
-// where only one side answers.
-func (a *availability) disputeBatch(held *heldBatch) { held.disputeEnd = a.now + disputeLifetime }
-
-// rejectBatch refutes a batch whatever the samples say.
-func (a *availability) rejectBatch(held *heldBatch) {
-	held.score, held.listableTime, held.isRejected = -decisiveScore, never, true
-}
-
-// isAbandoned reports a batch that has had time to spread, and has not. If sampling went on, chance would confirm it
-// in the end.
-func (a *availability) isAbandoned(held *heldBatch) bool {
-	return held.listableTime == never && a.now-held.arrivalTime > a.stretchTimeout(lossTimeout) && (held.isRejected || a.chain.isSteady(a.now, lossTimeout))
-}
-
-// isListable ignores a dispute while rounds are steady, so that a faulty batcher cannot withhold a batch with one.
 func (a *availability) isListable(now time.Duration, held *heldBatch) bool {
-	if now < held.disputeEnd && !a.chain.isSteady(now, disputeLifetime) {
-		return false
-	}
 	return held.hasNewTransfer() && now >= held.listableTime
 }
 
-// sample asks two validators about the undecided ones of batches, and reports whether more samples are urgent.
-func (a *availability) sample(batches []*heldBatch) (isUrgent bool) {
-	a.queries = slices.DeleteFunc(a.queries, func(q *query) bool { return a.now-q.sendTime > a.stretchTimeout(lossTimeout) })
+// hasFailed reports a batch that a majority lacks although it has had timeout to spread.
+func (a *availability) hasFailed(held *heldBatch, timeout time.Duration) bool {
+	return held.isRefuted() && a.chain.computeSendingTime(a.now, held.arrivalTime) > timeout
+}
+
+// sampleBatches asks random validators about batches, and reports whether more samples are urgent.
+func (a *availability) sampleBatches(batches []*heldBatch, repairTime time.Duration) (isUrgent bool) {
+	a.repairTime = repairTime
+	a.expireQueries()
 	if a.self == nil {
 		return false
 	}
 	var due []*heldBatch
-	trustedBytes := 0
 	for _, held := range batches {
 		switch {
-		case held.isDecided() || !held.hasNewTransfer() || a.now < held.queryTime:
+		case !held.hasNewTransfer() || a.now < held.queryTime:
 		case a.isQuorum(a.self.validator.Stake):
-			a.confirmBatch(held)
+			held.listableTime = min(held.listableTime, a.now)
 		default:
-			due, trustedBytes = append(due, held), trustedBytes+held.byteCount
-			isUrgent = isUrgent || held.listableTime == never || held.isReopened() || len(held.submissions) > 0 || trustedBytes >= minUrgentBytes
+			due, isUrgent = append(due, held), isUrgent || held.isInDoubt()
 		}
 	}
-	isUrgent = isUrgent && !a.isShortOfCPU()
-	if len(due) == 0 || !isUrgent && a.now-a.sampleTime < slowQueryInterval {
+	mayHurry := isUrgent && !a.contention.IsContended()
+	if len(due) == 0 || !mayHurry && a.now-a.sampleTime < slowQueryInterval {
 		return false
 	}
 	a.sampleTime = a.now
 	if len(due) > maxQueriesPerSample*maxListedPrefixes {
-		slices.SortStableFunc(due, func(x, y *heldBatch) int { return int(x.queryTime - y.queryTime) })
+		slices.SortStableFunc(due, func(x, y *heldBatch) int { return cmp.Compare(x.queryTime, y.queryTime) })
 		due = due[:maxQueriesPerSample*maxListedPrefixes]
 	}
 	a.sendQueries(due)
-	if isUrgent || a.isShortOfCPU() {
+	if isUrgent {
 		a.sendQueries(due)
 	}
-	return isUrgent
+	return mayHurry
 }
 
 func (a *availability) sendQueries(batches []*heldBatch) {
@@ -176,35 +151,59 @@ func (a *availability) sendQueries(batches []*heldBatch) {
 		message := &AvailabilityQuery{Nonce: a.lastNonce, HashPrefixes: make([]uint64, len(part))}
 		for index, held := range part {
 			message.HashPrefixes[index], held.queryTime = GetHashPrefix(held.hash), a.now
+			if held.isConfirmed() {
+				held.queryTime += slowQueryInterval
+			}
 		}
 		a.queries = append(a.queries, &query{nonce: a.lastNonce, to: to, batches: part, sendTime: a.now})
 		a.sendMessage(to, message)
 	}
 }
 
-// recordReply counts only the first reply of the validator that was asked.
-func (a *availability) recordReply(sender *peer, reply *AvailabilityReply) {
-	index := slices.IndexFunc(a.queries, func(q *query) bool { return q.nonce == reply.Nonce && q.to == sender })
-	if index < 0 {
-		return
-	}
-	for position, held := range a.queries[index].batches {
-		if !held.isDecided() {
-			a.recordSample(held, reply.Held.Has(position))
+func (a *availability) expireQueries() {
+	for len(a.queries) > 0 && a.now-a.queries[0].sendTime > a.repairTime {
+		if a.chain.isBlockOverdue(a.now) {
+			a.recordAnswers(a.queries[0], new(AvailabilityReply))
 		}
+		a.queries = slices.Delete(a.queries, 0, 1)
 	}
-	a.queries = slices.Delete(a.queries, index, index+1)
 }
 
-func (a *availability) recordSample(held *heldBatch, isHeld bool) {
-	if isHeld {
-		held.score = min(held.score+1, -minScore)
-	} else {
-		held.score = max(held.score-held.denialWeight, minScore)
+// recordReply counts only the first reply of the validator that was asked. It returns a random one of the batches that
+// this validator lacks and a majority holds, or nil.
+func (a *availability) recordReply(sender *peer, reply *AvailabilityReply) *heldBatch {
+	queryIndex := slices.IndexFunc(a.queries, func(q *query) bool { return q.nonce == reply.Nonce && q.to == sender })
+	if queryIndex < 0 {
+		return nil
 	}
-	if held.isRefuted() {
-		held.listableTime = never
-	} else if held.isConfirmed() {
-		held.listableTime = min(held.listableTime, a.now)
+	q := a.queries[queryIndex]
+	a.queries = slices.Delete(a.queries, queryIndex, queryIndex+1)
+	a.recordAnswers(q, reply)
+	var lacking []*heldBatch
+	for index, held := range q.batches {
+		if !reply.Held.Has(index) && held.computeMargin() > 0 {
+			lacking = append(lacking, held)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return lacking[a.random.IntN(len(lacking))]
+}
+
+func (a *availability) recordAnswers(q *query, reply *AvailabilityReply) {
+	for index, held := range q.batches {
+		held.answers, held.answerCount = held.answers<<1, min(held.answerCount+1, maxAnswerCount)
+		if reply.Held.Has(index) {
+			held.answers |= 1
+		}
+		switch {
+		case held.isConfirmed():
+			held.listableTime = min(held.listableTime, a.now)
+		case held.isRefuted():
+			held.listableTime = never
+		case held.computeMargin() >= decisiveMargin:
+			held.listableTime = min(held.listableTime, a.now+a.repairTime)
+		}
 	}
 }

@@ -7,24 +7,31 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+const testRepairTime = time.Second
+
 // newSampledBatch returns a batch of validator 1 that is listed on trust from listableTime.
 func newSampledBatch(a *availability, listableTime time.Duration) *heldBatch {
-	held := &heldBatch{sender: a.findPeer(1), generation: new(generation), byteCount: minUrgentBytes, arrivalTime: a.now}
+	held := &heldBatch{sender: a.findPeer(1), generation: new(generation), arrivalTime: a.now}
 	a.addBatch(held, listableTime, 0)
 	return held
 }
 
-// runSamples lets the validators below holderCount answer that they hold the batch, and the others that they do not.
-func runSamples(a *availability, held *heldBatch, duration time.Duration, holderCount protocol.ValidatorID) {
+// runSamples lets the validators below holderCount answer that they hold the batch, and the others below answerCount that they do not.
+func runSamples(a *availability, held *heldBatch, duration time.Duration, holderCount, answerCount protocol.ValidatorID) {
 	for end := a.now + duration; a.now < end; a.now += busyMaintenanceInterval {
-		a.sample([]*heldBatch{held})
+		if a.chain.isBlockOverdue(a.now) {
+			a.requireConfirmation(held)
+		}
+		a.sampleBatches([]*heldBatch{held}, testRepairTime)
 		queries, recipients := takeMessages[*AvailabilityQuery](a.environment)
 		for index, query := range queries {
 			reply := &AvailabilityReply{Nonce: query.Nonce}
 			if recipients[index] < holderCount {
 				reply.Held.Add(0)
 			}
-			a.recordReply(a.findPeer(recipients[index]), reply)
+			if recipients[index] < answerCount {
+				a.recordReply(a.findPeer(recipients[index]), reply)
+			}
 		}
 	}
 }
@@ -32,28 +39,33 @@ func runSamples(a *availability, held *heldBatch, duration time.Duration, holder
 func TestSamplesSeparateAQuorumsBatchFromAMinoritys(t *testing.T) {
 	const trialCount = 300
 	for _, c := range []struct {
-		name                 string
-		holderCount          protocol.ValidatorID
-		isDistrusted         bool
-		minListed, maxListed int
+		name                   string
+		holderCount            protocol.ValidatorID
+		isTrusted              bool
+		duration               time.Duration
+		minPercent, maxPercent int
 	}{
-		{"all hold it", 100, false, trialCount, trialCount},
-		{"30% deny it", 70, false, trialCount * 97 / 100, trialCount},
-		{"30% claim it", 30, false, 0, trialCount * 6 / 100},
-		{"30% claim that of a distrusted sender", 30, true, 0, trialCount * 2 / 100},
+		{"all hold a trusted batch", 100, true, time.Second, 100, 100},
+		{"30% deny a trusted batch", 70, true, time.Second, 90, 100},
+		{"30% claim a trusted batch", 30, true, time.Second, 0, 6},
+		{"all hold it", 100, false, 250 * time.Millisecond, 100, 100},
+		{"30% claim it", 30, false, 2 * time.Second, 0, 2},
+		{"60% hold it, before a repair", 60, false, 3 * testRepairTime / 4, 0, 25},
+		{"30% deny it, after a repair time", 70, false, 5 * testRepairTime / 2, 95, 100},
 	} {
 		a, listedCount := &availability{environment: newTestEnvironment(100, 1)}, 0
 		for range trialCount {
-			if c.isDistrusted {
-				a.distrustSender(a.findPeer(1))
+			a.applyTestBlock(1)
+			held := newSampledBatch(a, never)
+			if c.isTrusted {
+				held = newSampledBatch(a, a.now)
 			}
-			held := newSampledBatch(a, a.now)
-			if runSamples(a, held, time.Second, c.holderCount); a.isListable(a.now, held) {
+			if runSamples(a, held, c.duration, c.holderCount, 100); a.isListable(a.now, held) {
 				listedCount++
 			}
 		}
-		if listedCount < c.minListed || listedCount > c.maxListed {
-			t.Errorf("%s: %d of %d batches are listable, expected %d to %d", c.name, listedCount, trialCount, c.minListed, c.maxListed)
+		if percent := 100 * listedCount / trialCount; percent < c.minPercent || percent > c.maxPercent {
+			t.Errorf("%s: %d%% of the batches are listable, expected %d to %d", c.name, percent, c.minPercent, c.maxPercent)
 		}
 	}
 }
@@ -61,91 +73,56 @@ func TestSamplesSeparateAQuorumsBatchFromAMinoritys(t *testing.T) {
 func TestUnaskedAndRepeatedRepliesConfirmNothing(t *testing.T) {
 	a := &availability{environment: newTestEnvironment(100, 1)}
 	held := newSampledBatch(a, never)
-	a.sample([]*heldBatch{held})
+	a.sampleBatches([]*heldBatch{held}, testRepairTime)
 	queries, _ := takeMessages[*AvailabilityQuery](a.environment)
 	for _, p := range a.current {
-		for range decisiveScore {
+		for range minAnswerCount {
 			a.recordReply(p, &AvailabilityReply{Nonce: queries[0].Nonce, Held: [32]byte{1}})
 		}
 	}
-	if held.score != 1 || a.isListable(a.now, held) {
-		t.Errorf("the score is %v, expected 1", held.score)
+	if held.answerCount != 1 || a.isListable(a.now, held) {
+		t.Errorf("%d answers count, expected 1", held.answerCount)
 	}
 }
 
-func TestDisputeWithholdsABatchOnlyAroundALateRound(t *testing.T) {
-	a := &availability{environment: newTestEnvironment(4, 1)}
-	held := newSampledBatch(a, 0)
-	if a.disputeBatch(held); !a.isListable(a.now, held) {
-		t.Error("a dispute withheld a batch while rounds are steady")
+func TestOverdueBlockListsNoBatchOfOneSideOfAPartition(t *testing.T) {
+	for reachableCount, expected := range map[protocol.ValidatorID]bool{55: false, 100: true} {
+		a := &availability{environment: newTestEnvironment(100, 1)}
+		held := newSampledBatch(a, 0)
+		if runSamples(a, held, 15*time.Second, 100, reachableCount); a.isListable(a.now, held) != expected {
+			t.Errorf("while %d%% of stake answers, isListable is not %t", reachableCount, expected)
+		}
 	}
-	a.now += time.Minute
-	a.disputeBatch(held)
-	if a.applyTestBlock(1); a.isListable(a.now, held) || !a.isListable(a.now+disputeLifetime, held) {
-		t.Error("after a late round, expected the dispute to withhold the batch for its lifetime")
+}
+
+func TestConfirmedBatchIsUnlistedOnceTheOthersDropIt(t *testing.T) {
+	a := &availability{environment: newTestEnvironment(100, 1)}
+	held := newSampledBatch(a, never)
+	runSamples(a, held, 250*time.Millisecond, 100, 100)
+	wasListable := a.isListable(a.now, held)
+	if runSamples(a, held, testRoundInterval, 0, 100); !wasListable || a.isListable(a.now, held) {
+		t.Error("expected the batch to be listable only at first")
 	}
 }
 
 func TestUnconfirmedBatchIsAbandonedUnlessTheLedgerIsHalted(t *testing.T) {
-	a := &availability{environment: newTestEnvironment(100, 1)}
-	held := newSampledBatch(a, 0)
-	for range 3 {
-		runSamples(a, held, testRoundInterval, 0)
-		a.applyTestBlock(1)
-	}
-	if !a.isAbandoned(held) {
-		t.Error("a refuted batch is kept")
-	}
-	if a.now += time.Minute; a.isAbandoned(held) {
-		t.Error("a batch is abandoned during a halt")
-	}
-}
-
-func TestReopenedVerdictDropsABatchThatNoQuorumHolds(t *testing.T) {
-	const trialCount = 300
-	for _, c := range []struct {
-		name                 string
-		holderCount          protocol.ValidatorID
-		denialWeight         float64
-		minListed, maxListed int
-	}{
-		{"a final verdict", 0, 1, trialCount, trialCount},
-		{"30% deny it", 70, suspectDenialWeight, trialCount * 90 / 100, trialCount},
-		{"45% hold or claim it", 45, suspectDenialWeight, 0, trialCount * 10 / 100},
-		{"5% lack it", 95, strictDenialWeight, trialCount * 95 / 100, trialCount},
-		{"65% hold or claim it", 65, strictDenialWeight, 0, trialCount * 25 / 100},
-	} {
-		a, listedCount := &availability{environment: newTestEnvironment(100, 1)}, 0
-		for range trialCount {
-			held := newSampledBatch(a, a.now)
-			a.confirmBatch(held)
-			if a.reopenVerdict(held, c.denialWeight); !a.isListable(a.now, held) {
-				t.Fatalf("%s: the batch is not listable before any denial", c.name)
-			}
-			if runSamples(a, held, testRoundInterval, c.holderCount); a.isListable(a.now, held) {
-				listedCount++
-			}
-		}
-		if listedCount < c.minListed || listedCount > c.maxListed {
-			t.Errorf("%s: %d of %d batches are listable, expected %d to %d", c.name, listedCount, trialCount, c.minListed, c.maxListed)
+	for _, isHalted := range []bool{false, true} {
+		c := newTestCore(8, 2)
+		c.runMaintenance(2*testRoundInterval, isHalted, nil)
+		held := c.holdTestBatch(2)
+		held.answerCount = minAnswerCount
+		if c.runMaintenance(time.Minute, isHalted, nil); held.isHeld() != isHalted {
+			t.Errorf("with isHalted %t, isHeld is %t", isHalted, held.isHeld())
 		}
 	}
 }
 
-func TestOnlyOthersLongListableBatchesAreReopened(t *testing.T) {
-	a := &availability{environment: newTestEnvironment(4, 1)}
-	old, own, recent, unconfirmed := newSampledBatch(a, 0), newSampledBatch(a, 0), newSampledBatch(a, time.Second), newSampledBatch(a, never)
-	own.broadcastTime, a.now = 1, lossTimeout+1
-	if a.reopenVerdicts([]*heldBatch{old, own, recent, unconfirmed}); !old.isReopened() || own.isReopened() || recent.isReopened() || unconfirmed.isReopened() {
-		t.Errorf("denials weigh %v, %v, %v and %v, expected only the first above 1", old.denialWeight, own.denialWeight, recent.denialWeight, unconfirmed.denialWeight)
-	}
-}
-
-func TestRejectedBatchIsDeniedAndALaggingValidatorAbstains(t *testing.T) {
+func TestBatchOfAPenalizedSenderIsDeniedAndALaggingValidatorAbstains(t *testing.T) {
 	c := newTestCore(8, 2)
-	kept, rejected := c.holdTestBatch(2), c.holdTestBatch(4)
-	c.availability.rejectBatch(rejected)
-	query := &AvailabilityQuery{HashPrefixes: []uint64{GetHashPrefix(kept.hash), GetHashPrefix(rejected.hash)}}
+	kept, evicted := c.holdTestBatch(2), c.holdTestBatch(4)
+	c.limits.penalizeOverrun(evicted.sender)
+	c.maintainBatches()
+	query := &AvailabilityQuery{HashPrefixes: []uint64{GetHashPrefix(kept.hash), GetHashPrefix(evicted.hash)}}
 	c.handleMessage(6, query)
 	c.subscriptions.updateLag(laggingBlockCount)
 	c.handleMessage(6, query)

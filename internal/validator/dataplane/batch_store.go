@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -21,6 +22,8 @@ type heldBatch struct {
 	byteCount, entryCount, charge int
 	// sender is nil unless the batch came by a broadcast, this validator's included.
 	sender *peer
+	// broadcastID is that of the latest broadcast of another validator that delivered it.
+	broadcastID erasure.ID
 	// generation is nil for a batch without a new transfer, which is not proposed.
 	generation *generation
 	// submissions are those of this validator that wait for this batch.

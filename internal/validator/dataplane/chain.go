@@ -33,7 +33,9 @@ type chain struct {
 	// lateRoundEnds starts with lastLateTime.
 	lateRoundEnds [maxDeferredLateRounds]time.Duration
 	// drainEnd is as long after each late round as that took.
-	drainEnd        time.Duration
+	drainEnd time.Duration
+	// resumeTime is when the latest overdue block was applied.
+	resumeTime      time.Duration
 	blockByteCounts percentile.Window[int]
 	roundDurations  percentile.Window[time.Duration]
 	// proposers has that of the first block of each turn, from the current one back.
@@ -63,6 +65,9 @@ func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int
 		copy(c.lateRoundEnds[1:], c.lateRoundEnds[:])
 		c.lateRoundEnds[0] = now
 	}
+	if c.isBlockOverdue(now) {
+		c.resumeTime = now
+	}
 	c.roundDurations.Add(now - c.lastBlockTime)
 	turnMillis := protocol.Time(turnDuration.Milliseconds())
 	startsTurn = !block.HasTimedTurns || block.Timestamp/turnMillis != c.head.Timestamp/turnMillis
@@ -90,6 +95,14 @@ func (c *chain) isRoundLate(now time.Duration) bool { return now-c.lastBlockTime
 // background, except operations. It follows a slow quorum, whose rounds must carry transactions too. See journal/late-rounds.md.
 func (c *chain) isBlockOverdue(now time.Duration) bool {
 	return now-c.lastBlockTime > max(c.roundDurations.Get(50), c.head.RoundInterval)+overdueMargin
+}
+
+// computeSendingTime returns the time since startTime, or since the latest overdue block, in which data could be sent.
+func (c *chain) computeSendingTime(now, startTime time.Duration) time.Duration {
+	if c.isBlockOverdue(now) {
+		return 0
+	}
+	return now - max(startTime, c.resumeTime)
 }
 
 // isRecovering reports a late round, or the time that its backlog may need.

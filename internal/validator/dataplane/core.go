@@ -188,7 +188,9 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 	case *AvailabilityQuery:
 		c.handleAvailabilityQuery(sender, message)
 	case *AvailabilityReply:
-		c.availability.recordReply(sender, message)
+		if held := c.availability.recordReply(sender, message); held != nil {
+			c.reception.offerShard(sender, held.broadcastID)
+		}
 	case *Unsubscribe:
 		c.sites.handleUnsubscribe(sender, message)
 	case *Heartbeat:

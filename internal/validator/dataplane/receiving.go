@@ -36,6 +36,7 @@ func (c *Core) handleValidatedBatch(event BatchValidated) {
 		c.counters.DecodedBatches++
 		c.capacity.recordValidation(a.countShardBytes())
 		c.insertBatch(event.Batch, a.sender, event.HasNewTransfer, listableTime)
+		c.store.find(event.Batch.Hash).broadcastID = a.ID
 		c.acknowledger.recordBatch(a.sender, a.HashPrefix, a.report.RequestsAcknowledgment)
 	}
 }
@@ -95,40 +96,38 @@ func (c *Core) handleAppliedBlock(block BlockApplied) {
 	if c.chain.appendBlock(c.now, block, byteCount) {
 		c.capacity.recordTurn()
 	}
-	if !c.chain.isRecovering(c.now) {
-		c.availability.reopenVerdicts(c.store.listHeld())
-	}
 }
 
+// maintainBatches takes the submissions back from the batches that have failed to spread, and later evicts those. The
+// window sends this validator's own batches again.
 func (c *Core) maintainBatches() {
-	var obsolete []protocol.Hash
 	// The others no longer hold the batches of the blocks that this validator has yet to apply.
-	isCurrent := c.subscriptions.lagBlockCount == 0
+	if c.subscriptions.lagBlockCount > 0 {
+		c.isSampling = false
+		return
+	}
+	var obsolete []protocol.Hash
 	for _, held := range c.store.listHeld() {
-		switch {
-		case held.sender == nil:
-		case c.limits.wasPenalized(held.sender):
-			// Each validator has admitted another subset of a penalized sender's batches.
-			c.availability.rejectBatch(held)
-		case c.reception.hasStuckBroadcast(held.sender):
-			c.availability.reopenVerdict(held, strictDenialWeight)
-		case c.availability.isDistrusted(held.sender) && c.chain.isBatcher(held.sender.id):
-			// Denials can cause distrust. Forwarders soon replace a batcher's refuted batch, but nobody does another's.
-			c.availability.reopenVerdict(held, suspectDenialWeight)
+		if c.chain.isBlockOverdue(c.now) || c.reception.hasStuckBroadcast(held.sender) {
+			c.availability.requireConfirmation(held)
 		}
 		switch {
-		case !isCurrent || held.broadcastTime > 0:
-		case c.availability.isAbandoned(held):
+		case held.broadcastTime > 0:
+		case held.sender != nil && c.limits.wasPenalized(held.sender):
+			// Each validator has admitted another subset of a penalized sender's batches.
 			obsolete = append(obsolete, held.hash)
-		case held.isRefuted() && c.now-held.arrivalTime > c.computeDeliveryTimeout():
+		case c.availability.hasFailed(held, c.computeDeliveryTimeout()):
 			c.requeueSubmissions(held)
-			if held.sender != nil {
+			if held.isTrusted {
 				c.availability.distrustSender(held.sender)
+			}
+			if c.availability.hasFailed(held, c.stretchTimeout(lossTimeout)) {
+				obsolete = append(obsolete, held.hash)
 			}
 		}
 	}
 	c.evictBatches(obsolete)
-	c.isSampling = isCurrent && c.availability.sample(c.store.listHeld())
+	c.isSampling = c.availability.sampleBatches(c.store.listHeld(), c.stretchTimeout(c.capacity.getTargetDelay()))
 }
 
 func (c *Core) evictBatches(hashes []protocol.Hash) {
@@ -151,10 +150,6 @@ func (c *Core) handleProbe(sender *peer, probe *Probe) {
 	}
 	c.shares.recordActivity(sender)
 	c.sendMessage(sender, &Acknowledgment{HashPrefixes: slices.DeleteFunc(slices.Clone(probe.HashPrefixes), func(prefix uint64) bool {
-		held := c.store.findPrefix(prefix)
-		if held != nil && held.sender == sender {
-			c.availability.disputeBatch(held)
-		}
 		return !c.store.hasValidated(prefix)
 	})})
 }
@@ -166,8 +161,7 @@ func (c *Core) handleAvailabilityQuery(sender *peer, query *AvailabilityQuery) {
 	}
 	reply := &AvailabilityReply{Nonce: query.Nonce}
 	for index, prefix := range query.HashPrefixes {
-		// A rejected batch is about to be evicted, so no proposal may rely on it.
-		if held := c.store.findPrefix(prefix); c.store.hasValidated(prefix) && (held == nil || !held.isRejected) {
+		if c.store.hasValidated(prefix) {
 			reply.Held.Add(index)
 		}
 	}

@@ -31,13 +31,17 @@ func TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized(t *testing.T) {
 	}
 }
 
-func TestBatchesOfASenderWithAStuckBroadcastNeedMoreHolders(t *testing.T) {
+func TestSenderWithAStuckBroadcastIsNotTrusted(t *testing.T) {
 	c := newTestCore(8, 2)
-	held, other := c.holdTestBatch(2), c.holdTestBatch(4)
 	c.receiveTestShards(2, 1, 1)
 	c.runMaintenance(c.capacity.getTargetDelay()+busyMaintenanceInterval, false, nil)
-	if held.denialWeight != strictDenialWeight || other.isReopened() || c.isUsableBatcher(held.sender) {
-		t.Errorf("denials weigh %v and %v, expected %v and 1, and no forward to that sender", held.denialWeight, other.denialWeight, strictDenialWeight)
+	for sender, expected := range map[protocol.ValidatorID]bool{2: false, 4: true} {
+		batch := &Batch{Hash: protocol.Hash{byte(sender)}}
+		c.receiveTestShards(sender, uint64(sender), erasure.CountDataShards(maxBatchBytes))
+		c.handleValidatedBatch(BatchValidated{Job: c.validation.pop(), Batch: batch, HasNewTransfer: true})
+		if c.maintainBatches(); c.store.find(batch.Hash).isTrusted != expected || c.isUsableBatcher(c.findPeer(sender)) != expected {
+			t.Errorf("validator %d: expected trust and forwards to be %t", sender, expected)
+		}
 	}
 }
 
@@ -160,5 +164,32 @@ func TestRelayCannotHideTheLossOfAnotherRelaysShards(t *testing.T) {
 	}
 	if a.arrivalCount != expectedCount {
 		t.Errorf("%d of %d shards count as arrived, expected %d", a.arrivalCount, a.ShardCount, expectedCount)
+	}
+}
+
+func TestValidatorThatLacksAMajoritysBatchIsOfferedAShardAndRepairsIt(t *testing.T) {
+	holder, lacking := newTestCore(8, 2), newTestCore(8, 2)
+	holder.receiveTestShards(2, 1, erasure.CountDataShards(maxBatchBytes))
+	holder.handleValidatedBatch(BatchValidated{Job: holder.validation.pop(), Batch: &Batch{Hash: protocol.Hash{7: 1}}, HasNewTransfer: true})
+	var offered []*ShardMessage
+	holder.runMaintenance(testRoundInterval, false, func() {
+		queries, recipients := takeMessages[*AvailabilityQuery](holder.environment)
+		for index, query := range queries {
+			reply := &AvailabilityReply{Nonce: query.Nonce}
+			if recipients[index] < 6 {
+				reply.Held.Add(0)
+			}
+			holder.handleMessage(recipients[index], reply)
+		}
+		shards, _ := takeMessages[*ShardMessage](holder.environment)
+		offered = append(offered, shards...)
+	})
+	if len(offered) == 0 {
+		t.Fatal("no shard was offered")
+	}
+	lacking.handleMessage(5, offered[0])
+	lacking.runMaintenance(2*lacking.reception.conditions.jitter, false, nil)
+	if _, recipients := takeMessages[*RepairRequest](lacking.environment); len(recipients) == 0 || recipients[0] != 5 {
+		t.Errorf("the repair requests went to %v, expected validator 5", recipients)
 	}
 }

@@ -37,13 +37,32 @@ func (r *reception) computeQueueMargin() time.Duration {
 	return 0
 }
 
+// computeRepairTime returns when the repair of a may start.
+func (r *reception) computeRepairTime(a *assembly) time.Duration {
+	switch {
+	case a.isRequired:
+		return r.computeOverdueTime(a)
+	case r.limits.wasPenalized(a.sender) || r.chain.isBlockOverdue(r.now):
+		return never
+	case a.arrivalCount == 0:
+		// It started with an offer or a reassigned shard, so the first attempt is over.
+		return a.startTime + r.conditions.jitter
+	}
+	return max(r.computeOverdueTime(a), a.computeQuietTime()) + r.computeQueueMargin()
+}
+
+// offerShard lets a validator that lacks an overdue broadcast repair it before a proposal lists it. That validator may
+// have no shard at all, or none from a peer with the whole batch.
+func (r *reception) offerShard(to *peer, id erasure.ID) {
+	if a := r.byID[id]; a != nil && a.state == stateComplete && !r.hasStuckBroadcast(a.sender) && r.now >= r.computeRepairTime(a) {
+		r.sendMessage(to, &ShardMessage{Kind: KindRepaired, Shard: a.codeword.GetShard(r.random.IntN(a.CountDataShards()))})
+	}
+}
+
 // requestRepair pulls the missing data shards of an overdue broadcast from two peers that sent some of it. It asks
 // only for what was lost, with exponential backoff, so the receiver still gets about one copy.
 func (r *reception) requestRepair(a *assembly) {
-	if len(a.holders) == 0 || r.now < r.computeOverdueTime(a) {
-		return
-	}
-	if !a.isRequired && (r.now < max(r.computeOverdueTime(a), a.computeQuietTime())+r.computeQueueMargin() || r.limits.wasPenalized(a.sender) || r.chain.isBlockOverdue(r.now)) {
+	if len(a.holders) == 0 || r.now < r.computeRepairTime(a) {
 		return
 	}
 	// A request and its reply take two of the base delay's three hops.

@@ -146,10 +146,9 @@ func (c *Core) attachSubmission(s *submission, held *heldBatch) {
 	held.submissions = append(held.submissions, s)
 }
 
-// requeueSubmissions takes back those that wait for held, and reports whether there were any. A client's retry of what
-// a validator of its own firm has broadcast waits until the batch is evicted, because that validator sends it again.
-func (c *Core) requeueSubmissions(held *heldBatch) bool {
-	count := len(held.submissions)
+// requeueSubmissions takes back those that wait for held. A client's retry of what a validator of its own firm
+// has broadcast waits until the batch is evicted, because that validator sends it again.
+func (c *Core) requeueSubmissions(held *heldBatch) {
 	held.submissions = slices.DeleteFunc(held.submissions, func(s *submission) bool {
 		if held.isHeld() && held.broadcastTime == 0 && !s.wasForwarded && held.sender != nil && held.sender.firm.id == s.Firm {
 			return false
@@ -162,7 +161,6 @@ func (c *Core) requeueSubmissions(held *heldBatch) bool {
 		s.wasRequeued = !s.isForwarded
 		return true
 	})
-	return len(held.submissions) < count
 }
 
 // computeDeliveryTimeout returns the age at which a batch that others lack counts as withheld. While a halt drains or the CPU
@@ -175,23 +173,20 @@ func (c *Core) computeDeliveryTimeout() time.Duration {
 }
 
 // handleProposedBlock takes back the submissions in batches that the proposer should have had. A faulty batcher can
-// deliver a batch to just enough validators to get it confirmed, and validators can drop one that they acknowledged.
+// deliver a batch to just enough validators to get it listable here, and validators can drop one that they acknowledged.
 func (c *Core) handleProposedBlock(event BlockProposed) {
-	delay := c.computeDeliveryTimeout()
-	if !c.chain.isSteady(c.now, disputeLifetime+delay) || c.isBlockFull(event.Manifests[0]) {
+	if c.isBlockFull(event.Manifests[0]) {
 		return
 	}
+	delay := c.computeDeliveryTimeout()
 	for _, held := range c.store.listOmitted(event.Manifests) {
-		dueTime := min(held.listableTime, held.arrivalTime+delay) + delay
+		startTime := min(held.listableTime, held.arrivalTime+delay)
 		if held.broadcastTime > 0 {
 			// Until then the window sends it again.
-			dueTime = held.broadcastTime + c.stretchTimeout(lossTimeout) + 2*delay
+			startTime = held.broadcastTime + c.stretchTimeout(lossTimeout) + delay
 		}
-		if dueTime < event.ArrivalTime {
-			c.availability.reopenVerdict(held, suspectDenialWeight)
-			if c.requeueSubmissions(held) {
-				c.availability.reopenVerdict(held, strictDenialWeight)
-			}
+		if c.chain.computeSendingTime(event.ArrivalTime, startTime) > delay {
+			c.requeueSubmissions(held)
 		}
 	}
 }
@@ -361,13 +356,7 @@ func (c *Core) handleAcknowledgment(sender *peer, hashPrefixes []uint64) {
 	if c.self == nil {
 		return
 	}
-	delivered, lost := c.window.recordAcknowledgment(sender, hashPrefixes)
-	for _, prefix := range delivered {
-		if held := c.store.findPrefix(prefix); held != nil {
-			c.availability.confirmBatch(held)
-		}
-	}
-	for _, job := range lost {
+	for _, job := range c.window.recordAcknowledgment(sender, hashPrefixes) {
 		c.queue.pushLostBatch(job.Transactions)
 		c.counters.ResentBatches++
 	}

@@ -139,8 +139,8 @@ func (w *window) releaseBatch(hashPrefix uint64) {
 	}
 }
 
-// recordAcknowledgment returns the batches that a quorum now holds, and the jobs of those that it has lost.
-func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (delivered []uint64, lost []*BuildBatch) {
+// recordAcknowledgment releases the batches that a quorum now holds, and returns the jobs of those that it has lost.
+func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (lost []*BuildBatch) {
 	for _, prefix := range hashPrefixes {
 		f := w.byPrefix[prefix]
 		if f == nil {
@@ -152,13 +152,12 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (deli
 				w.capacity.recordQuorumDelay(max(w.now-f.sendTime, time.Millisecond), f.peakLoad)
 			}
 			w.releaseFlight(f)
-			delivered = append(delivered, prefix)
 		}
 	}
 	w.responders.add(sender)
 	w.responders.add(w.self)
 	if !w.isQuorum(w.responders.stake) {
-		return delivered, nil
+		return nil
 	}
 	w.responders, w.quorumTime, w.silenceStart = stakeSet{}, w.now, never
 	for _, f := range slices.Clone(w.flights) {
@@ -171,7 +170,7 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (deli
 			lost = append(lost, f.job)
 		}
 	}
-	return delivered, lost
+	return lost
 }
 
 // maintain asks every validator for the overdue batches, which repairs lost acknowledgments and ends a silence.

@@ -25,11 +25,11 @@ func (w *window) sendTestBatch(hashPrefix uint64) (job *BuildBatch, requestsAckn
 
 // acknowledge lets validators 1 to count acknowledge hashPrefixes.
 func (w *window) acknowledge(count int, hashPrefixes ...uint64) (delivered []uint64, lost []*BuildBatch) {
+	wereInFlight := slices.DeleteFunc(slices.Clone(hashPrefixes), func(prefix uint64) bool { return w.byPrefix[prefix] == nil })
 	for _, p := range w.current[1 : count+1] {
-		moreDelivered, moreLost := w.recordAcknowledgment(p, hashPrefixes)
-		delivered, lost = append(delivered, moreDelivered...), append(lost, moreLost...)
+		lost = append(lost, w.recordAcknowledgment(p, hashPrefixes)...)
 	}
-	return delivered, lost
+	return slices.DeleteFunc(wereInFlight, func(prefix uint64) bool { return w.byPrefix[prefix] != nil }), lost
 }
 
 func TestWindowPacesAndBoundsTheFlightUntilAQuorumAcknowledges(t *testing.T) {
