@@ -11,12 +11,11 @@ import (
 )
 
 const (
-	// A batch is cut at maxBatchBytes, or a batch interval after the previous one, because each costs every
-	// validator a signature check. minBatchBytes wait only for shortBatchInterval in place of minBatchInterval.
-	// Forwarded ones have used a hop, and wait for nothing more.
-	minBatchBytes, maxBatchBytes                = 32 << 10, 128 << 10
-	minBatchInterval, batchIntervalPerValidator = 150 * time.Millisecond, 100 * time.Microsecond
-	shortBatchInterval                          = 50 * time.Millisecond
+	// Each batch costs every validator a signature check. So one under minBatchBytes waits for a batch interval after the
+	// previous one, and one under maxBatchBytes for shortBatchInterval.
+	minBatchBytes, maxBatchBytes                   = 32 << 10, 128 << 10
+	minFillTime, fillTimePerValidator, maxFillTime = 150 * time.Millisecond, 100 * time.Microsecond, 250 * time.Millisecond
+	shortBatchInterval                             = 50 * time.Millisecond
 
 	// The queue accepts what its rate sends in maxQueueWait, and at most maxQueuedBytes.
 	maxQueueWait, maxQueuedBytes = time.Second, 64 << 20
@@ -36,8 +35,15 @@ var (
 	ErrOverloaded = errors.New("validator is overloaded")
 )
 
+// computeFillTime returns the time in which a sender should fill minBatchBytes, at any round interval.
+func (e *environment) computeFillTime() time.Duration {
+	return min(minFillTime+time.Duration(len(e.current))*fillTimePerValidator, maxFillTime)
+}
+
+// computeBatchInterval returns the longest wait of a batcher, and of operations.
 func (e *environment) computeBatchInterval() time.Duration {
-	return min(minBatchInterval+time.Duration(len(e.current))*batchIntervalPerValidator, e.chain.head.RoundInterval/8)
+	roundInterval := e.chain.head.RoundInterval
+	return min(max(roundInterval/8, min(shortBatchInterval, roundInterval/4)), e.computeFillTime())
 }
 
 // flowKey counts a forward for the forwarder's firm, because its signature is not yet checked.
@@ -132,23 +138,22 @@ func (q *batchQueue) removeTransaction(fingerprint uint64) {
 	}
 }
 
-// getCutTime returns when the next batch is due. The queue is not empty.
-func (q *batchQueue) getCutTime() time.Duration {
+// getCutTime returns when the next batch is due, which should have batchBytes. The queue is not empty.
+func (q *batchQueue) getCutTime(batchBytes int) time.Duration {
 	switch {
 	case len(q.lost) > 0 || q.getByteCount() >= maxBatchBytes:
 		return q.lastCutTime
-	case q.isShortOfCPU():
+	case q.getByteCount() >= batchBytes:
+		return q.lastCutTime + q.stretchTimeout(shortBatchInterval)
+	case q.chain.isBatcher(q.self.id):
 		return q.lastCutTime + q.stretchTimeout(q.computeBatchInterval())
-	case q.forwardedBytes >= minBatchBytes:
-		return q.lastCutTime + shortBatchInterval
-	case q.getByteCount() >= minBatchBytes:
-		return q.lastCutTime + max(q.computeBatchInterval()-minBatchInterval, 0) + shortBatchInterval
 	}
-	return q.lastCutTime + q.computeBatchInterval()
+	return q.lastCutTime + q.computeFillTime()*time.Duration(batchBytes)/minBatchBytes
 }
 
-// cutBatch returns at least one transaction, and more up to maxByteCount. finishBatch must follow.
-func (q *batchQueue) cutBatch(maxByteCount int) (transactions []QueuedTransaction, byteCount int) {
+// cutBatch returns at least one transaction, and more up to maxByteCount. It offers each but the last one in the
+// queue to divert, and removes those that it takes. finishBatch must follow.
+func (q *batchQueue) cutBatch(maxByteCount int, divert func(QueuedTransaction) bool) (transactions []QueuedTransaction, byteCount int) {
 	q.lastCutTime = q.now
 	if len(q.lost) > 0 {
 		transactions, q.lost[0], q.lost = q.lost[0], nil, q.lost[1:]
@@ -157,7 +162,7 @@ func (q *batchQueue) cutBatch(maxByteCount int) (transactions []QueuedTransactio
 		}
 		return transactions, byteCount
 	}
-	return q.popBatch(&q.queue, maxByteCount)
+	return q.popBatch(&q.queue, maxByteCount, divert)
 }
 
 // getOperationCutTime returns never if no operation waits.
@@ -171,11 +176,17 @@ func (q *batchQueue) getOperationCutTime() time.Duration {
 // cutOperations is cutBatch for the operations.
 func (q *batchQueue) cutOperations() (transactions []QueuedTransaction, byteCount int) {
 	q.lastOperationCutTime = q.now
-	return q.popBatch(&q.operations, maxBatchBytes)
+	return q.popBatch(&q.operations, maxBatchBytes, divertNothing)
 }
 
-func (q *batchQueue) popBatch(source *transactionQueue, maxByteCount int) (transactions []QueuedTransaction, byteCount int) {
+func divertNothing(QueuedTransaction) bool { return false }
+
+func (q *batchQueue) popBatch(source *transactionQueue, maxByteCount int, divert func(QueuedTransaction) bool) (transactions []QueuedTransaction, byteCount int) {
 	for !source.IsEmpty() && (byteCount == 0 || byteCount+source.Peek().Cost <= maxByteCount) {
+		if next := source.Peek().Value; source.Len() > 1 && divert(next) {
+			q.removeTransaction(next.Fingerprint)
+			continue
+		}
 		item := source.Pop()
 		q.recordDeparture(item)
 		transactions, byteCount = append(transactions, item.Value), byteCount+item.Cost
@@ -205,16 +216,16 @@ func (q *batchQueue) finishBatch(transactions []QueuedTransaction) {
 
 // hasBacklog reports that the rate, and not the batch interval, has kept transactions waiting.
 func (q *batchQueue) hasBacklog() bool {
-	return len(q.lost) > 0 || q.getByteCount() >= minBatchBytes && q.now-q.queue.GetOldestTime() > q.stretchTimeout(q.computeBatchInterval())
+	return len(q.lost) > 0 || q.getByteCount() >= minBatchBytes && q.now-q.queue.GetOldestTime() > q.stretchTimeout(q.computeFillTime())
 }
 
-// dropExpired drops the forwards that arrived before forwardDeadline, and returns the expired submissions.
-func (q *batchQueue) dropExpired(forwardDeadline time.Duration) (expired []*Transaction) {
+// dropExpired drops the forwards that have waited for over forwardTimeout, and returns the expired submissions.
+func (q *batchQueue) dropExpired(forwardTimeout time.Duration) (expired []*Transaction) {
 	for _, flow := range slices.Collect(q.queue.ListBacklogged()) {
 		for item := flow.Peek(); item != nil; item = flow.Peek() {
 			if item.Value.IsVerified && item.Value.Expiry <= q.chain.estimateLedgerTime(q.now) {
 				expired = append(expired, item.Value.Transaction)
-			} else if item.Value.IsVerified || item.EnqueueTime >= forwardDeadline {
+			} else if item.Value.IsVerified || q.chain.computeSendingTime(q.now, item.EnqueueTime) <= forwardTimeout {
 				break
 			}
 			q.removeTransaction(item.Value.Fingerprint)

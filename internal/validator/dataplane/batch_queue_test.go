@@ -15,7 +15,7 @@ func TestBatchQueueServesAQuietFirmBeforeABacklog(t *testing.T) {
 	quiet := newTestTransaction(1000, 2, 1000)
 	q.pushSubmission(quiet)
 	q.pushSubmission(quiet)
-	transactions, byteCount := q.cutBatch(minBatchBytes)
+	transactions, byteCount := q.cutBatch(minBatchBytes, divertNothing)
 	isQuiet := func(queued QueuedTransaction) bool { return queued.Transaction == quiet }
 	if !slices.ContainsFunc(transactions, isQuiet) || byteCount > minBatchBytes || byteCount+q.getByteCount() != 1001*1000 {
 		t.Errorf("the batch has %d bytes and %d remain, expected the quiet firm's transaction in it once", byteCount, q.getByteCount())
@@ -30,6 +30,7 @@ func TestBatchQueueDropsLateForwardsAndKeepsSubmissions(t *testing.T) {
 	q.pushForward(both, q.findPeer(1))
 	q.pushSubmission(both)
 	q.pushSubmission(expiring)
+	q.now += 2 * time.Second
 	expired := q.dropExpired(time.Second)
 	if !slices.Equal(expired, []*Transaction{expiring}) || q.hasTransaction(1) || !q.hasTransaction(2) || q.hasForwards() {
 		t.Errorf("%d expired and %d bytes remain, expected only the unexpired submission to remain", len(expired), q.getByteCount())

@@ -11,12 +11,10 @@ import (
 const (
 	// recentBlockCount blocks give the recent block size, round duration and base delay.
 	recentBlockCount = 9
-	// A round is late once it has taken lateRoundCount round intervals, and at least minLateRound.
-	lateRoundCount, minLateRound = 2, 2 * time.Second
 	// A block is overdue once its round has taken overdueMargin longer than the median of the recent ones.
 	overdueMargin = time.Second
-	// maxDeferredLateRounds bounds the late rounds that a deferral waits for. A halt is one late round.
-	maxDeferredLateRounds = 3
+	// maxDeferredBlocks bounds the overdue blocks that a deferral waits for. A halt is one overdue block.
+	maxDeferredBlocks = 3
 	// With BlockApplied.HasTimedTurns, a turn starts with the first block in each turnDuration of ledger time.
 	turnDuration = time.Second
 )
@@ -28,14 +26,12 @@ const (
 // that one also act as batchers, for the validators that are at another height.
 type chain struct {
 	head BlockApplied
-	// lastBlockTime is when the head was applied, and lastLateTime when the latest late round ended.
-	lastBlockTime, lastLateTime time.Duration
-	// lateRoundEnds starts with lastLateTime.
-	lateRoundEnds [maxDeferredLateRounds]time.Duration
-	// drainEnd is as long after each late round as that took.
-	drainEnd time.Duration
-	// resumeTime is when the latest overdue block was applied.
-	resumeTime      time.Duration
+	// lastBlockTime is when the head was applied.
+	lastBlockTime time.Duration
+	// resumeTimes has when the latest overdue blocks were applied, newest first.
+	resumeTimes [maxDeferredBlocks]time.Duration
+	// drainEnd is as long after each overdue block as that was overdue.
+	drainEnd        time.Duration
 	blockByteCounts percentile.Window[int]
 	roundDurations  percentile.Window[time.Duration]
 	// proposers has that of the first block of each turn, from the current one back.
@@ -44,15 +40,15 @@ type chain struct {
 
 func newChain(head BlockApplied, now time.Duration) chain {
 	c := chain{
-		head: head, lastBlockTime: now, lastLateTime: distantPast,
+		head: head, lastBlockTime: now,
 		blockByteCounts: percentile.NewWindow[int](recentBlockCount), proposers: [...]protocol.ValidatorID{head.Proposer, head.Proposer, head.Proposer},
 	}
 	c.roundDurations = percentile.NewWindow[time.Duration](recentBlockCount)
 	for range recentBlockCount {
 		c.roundDurations.Add(0)
 	}
-	for index := range c.lateRoundEnds {
-		c.lateRoundEnds[index] = distantPast
+	for index := range c.resumeTimes {
+		c.resumeTimes[index] = distantPast
 	}
 	c.blockByteCounts.Add(0)
 	return c
@@ -60,13 +56,10 @@ func newChain(head BlockApplied, now time.Duration) chain {
 
 // appendBlock reports whether block starts a turn.
 func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int) (startsTurn bool) {
-	if c.isRoundLate(now) {
-		c.drainEnd, c.lastLateTime = max(c.drainEnd, now+now-c.lastBlockTime), now
-		copy(c.lateRoundEnds[1:], c.lateRoundEnds[:])
-		c.lateRoundEnds[0] = now
-	}
 	if c.isBlockOverdue(now) {
-		c.resumeTime = now
+		c.drainEnd = max(c.drainEnd, now+now-c.getOverdueTime())
+		copy(c.resumeTimes[1:], c.resumeTimes[:])
+		c.resumeTimes[0] = now
 	}
 	c.roundDurations.Add(now - c.lastBlockTime)
 	turnMillis := protocol.Time(turnDuration.Milliseconds())
@@ -85,41 +78,40 @@ func (c *chain) estimateLedgerTime(now time.Duration) protocol.Time {
 	return c.head.Timestamp + protocol.Time((now - c.lastBlockTime).Milliseconds())
 }
 
-func (c *chain) getRoundLimit() time.Duration {
-	return max(lateRoundCount*c.head.RoundInterval, minLateRound)
+// getOverdueTime follows a slow quorum, whose rounds must carry transactions too.
+func (c *chain) getOverdueTime() time.Duration {
+	return c.lastBlockTime + max(c.roundDurations.Get(50), c.head.RoundInterval) + overdueMargin
 }
-
-func (c *chain) isRoundLate(now time.Duration) bool { return now-c.lastBlockTime > c.getRoundLimit() }
 
 // isBlockOverdue reports that the votes need the links: nothing is then cut, sent again, forwarded or repaired in the
-// background, except operations. It follows a slow quorum, whose rounds must carry transactions too. See journal/late-rounds.md.
-func (c *chain) isBlockOverdue(now time.Duration) bool {
-	return now-c.lastBlockTime > max(c.roundDurations.Get(50), c.head.RoundInterval)+overdueMargin
-}
+// background, except operations. See journal/late-rounds.md.
+func (c *chain) isBlockOverdue(now time.Duration) bool { return now > c.getOverdueTime() }
 
 // computeSendingTime returns the time since startTime, or since the latest overdue block, in which data could be sent.
 func (c *chain) computeSendingTime(now, startTime time.Duration) time.Duration {
 	if c.isBlockOverdue(now) {
 		return 0
 	}
-	return now - max(startTime, c.resumeTime)
+	return now - max(startTime, c.resumeTimes[0])
 }
 
-// isRecovering reports a late round, or the time that its backlog may need.
-func (c *chain) isRecovering(now time.Duration) bool { return c.isRoundLate(now) || now < c.drainEnd }
+// isRecovering reports an overdue block, or the time that its backlog may need.
+func (c *chain) isRecovering(now time.Duration) bool {
+	return c.isBlockOverdue(now) || now < c.drainEnd
+}
 
-// getDeferralTime returns the time up to which deferrals age. It trails during a recovery, by a number of late rounds,
-// because a recovery does not end while every round is late.
+// getDeferralTime returns the time up to which deferrals age. It trails during a recovery, by a number of overdue blocks,
+// because a recovery does not end while those recur.
 func (c *chain) getDeferralTime(now time.Duration) time.Duration {
 	if c.isRecovering(now) {
-		return c.lateRoundEnds[maxDeferredLateRounds-1]
+		return c.resumeTimes[maxDeferredBlocks-1]
 	}
 	return now
 }
 
-// isSteady reports that no round has been late for duration.
+// isSteady reports that no block has been overdue for duration.
 func (c *chain) isSteady(now, duration time.Duration) bool {
-	return !c.isRoundLate(now) && now-c.lastLateTime > duration
+	return c.computeSendingTime(now, distantPast) > duration
 }
 
 // listBatchers returns the batcher, and then its substitutes.

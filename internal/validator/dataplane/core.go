@@ -4,7 +4,7 @@
 // docs/data-plane.md describes the protocol and its invariants.
 //
 // Each part is a type that owns its state and states its invariant. Core routes events to them, and carries
-// transactions from one to the next (sending.go, receiving.go).
+// transactions from one to the next (routing.go, sending.go, receiving.go).
 package dataplane
 
 import (
@@ -64,15 +64,11 @@ type Core struct {
 	freeWorkerCount           int
 	nextSequence              uint64
 	maintenanceTime, rateTime time.Duration
-	// turnTime spaces this validator's batches by the number of senders; see turnPerValidator.
-	turnTime   time.Duration
+	// isSender reports that the queue leaves in batches of this validator, and not as forwards.
+	isSender   bool
 	isSampling bool
 	// nextSweepTime is never while a CheckObsolete awaits its event.
 	nextSweepTime time.Duration
-	// hasUnforwardable reports that the queue has a submission that has used up its forwards.
-	hasUnforwardable bool
-	// copiesEnd is in the future while the queues hold what was deferred in a halt.
-	copiesEnd time.Duration
 }
 
 // New returns a Core that spreads nothing until ValidatorsChanged.
@@ -121,7 +117,8 @@ func (c *Core) handleValidators(event ValidatorsChanged) {
 
 func (c *Core) handleTick(event Tick) {
 	c.capacity.setLinkRate(event.LinkRate)
-	if c.recordTimerDelay(c.now, event.Delay); c.now >= c.getMaintenanceTime() {
+	c.recordTimerDelay(event.Delay)
+	if c.now >= c.getMaintenanceTime() {
 		c.maintainParts()
 	}
 	c.sites.maintain()

@@ -10,26 +10,22 @@ import (
 const (
 	// Each slowdownUnit of timer lateness adds the usual length to a timeout, up to maxSlowdown times that in all.
 	slowdownUnit, maxSlowdown = 100 * time.Millisecond, 8
-	// A shortage lasts for shortageMemory after the contention, because the limits themselves can leave the CPU idle.
-	shortageMemory = 10 * time.Second
 )
 
 // cpuShortage tells whether, and how much, this validator waits for the CPU.
 //
 // What is late is then probably queued and not lost, and each repair, probe or repeated batch would lengthen the queues.
-// So timeouts are stretched, and small senders leave the batching to the batcher.
+// So timeouts are stretched.
 type cpuShortage struct {
 	contention contention.Meter
-	// shortageEnd is shortageMemory after the latest contention.
-	shortageEnd time.Duration
 	// extraSlowdown is 0 while the CPU is not contended.
 	extraSlowdown float64
 }
 
-func (s *cpuShortage) recordTimerDelay(now, delay time.Duration) {
+func (s *cpuShortage) recordTimerDelay(delay time.Duration) {
 	s.contention.RecordDelay(delay)
-	if s.extraSlowdown = 0; s.contention.IsContended() {
-		s.shortageEnd = now + shortageMemory
+	s.extraSlowdown = 0
+	if s.contention.IsContended() {
 		s.extraSlowdown = min(float64(s.contention.GetHighDelay())/float64(slowdownUnit), maxSlowdown-1)
 	}
 }
@@ -38,5 +34,3 @@ func (s *cpuShortage) recordTimerDelay(now, delay time.Duration) {
 func (s *cpuShortage) stretchTimeout(timeout time.Duration) time.Duration {
 	return timeout + scaleDuration(timeout, s.extraSlowdown)
 }
-
-func (e *environment) isShortOfCPU() bool { return e.contention.IsContended() || e.now < e.shortageEnd }

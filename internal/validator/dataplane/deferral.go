@@ -8,12 +8,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// A client's retries are seconds apart, so a longer halt leaves more copies. Other firms' validators start to release them
-// at different times, within the halt's duration divided by releaseSpeed and within maxReleaseSpread.
-const releaseSpeed, maxReleaseSpread = 6, 5 * time.Second
-
 // maxDeferral bounds what a false or lasting backlog costs a transaction, beyond the wait in its firm's own queues.
-// After a halt, it applies once as long again has passed, or after maxDeferredLateRounds late rounds.
+// After a halt, it applies once as long again has passed, or after maxDeferredBlocks overdue blocks.
 const maxDeferral = 3 * time.Second
 
 // deferrals keeps the copies that clients' retries make during a halt or a backlog from being broadcast at the same time.

@@ -19,18 +19,15 @@ func TestDeferralsReleaseEachFirmsOldestWithinItsRoom(t *testing.T) {
 	}
 }
 
-func TestOtherFirmsCopiesAreReleasedAtTheValidatorsPhaseAfterAHalt(t *testing.T) {
-	for halt, expectedSpread := range map[time.Duration]time.Duration{6 * time.Second: time.Second / 4, time.Minute: maxReleaseSpread / 4} {
-		c := newTestCore(8, 2)
-		c.now, c.shares.phase = c.now+halt, 0.25
-		c.applyTestBlock(1)
-		c.now += c.capacity.getTargetDelay() + expectedSpread
-		ownBytes := c.computeReleaseRoom(0)
-		earlyBytes := c.computeReleaseRoom(1)
-		c.now++
-		if dueBytes := c.computeReleaseRoom(1); ownBytes == 0 || earlyBytes != 0 || dueBytes == 0 {
-			t.Errorf("after a halt of %v, it releases %d bytes of its own firm, and %d and then %d of another; expected 0 only for the second", halt, ownBytes, earlyBytes, dueBytes)
-		}
+func TestOtherFirmsCopiesWaitAfterAHaltUntilTheirFirmCanStateABacklog(t *testing.T) {
+	c := newTestCore(8, 2)
+	c.now += time.Minute
+	c.applyTestBlock(1)
+	c.runMaintenance(activityLifetime+c.capacity.getTargetDelay(), false, nil)
+	ownBytes, earlyBytes := c.computeReleaseRoom(0), c.computeReleaseRoom(1)
+	c.now += busyMaintenanceInterval
+	if dueBytes := c.computeReleaseRoom(1); ownBytes == 0 || earlyBytes != 0 || dueBytes == 0 {
+		t.Errorf("it releases %d bytes of its own firm, and %d and then %d of another; expected 0 only for the second", ownBytes, earlyBytes, dueBytes)
 	}
 }
 
@@ -52,7 +49,7 @@ func TestRetryOfAFirmWithABacklogWaitsForABatchOrForMaxDeferral(t *testing.T) {
 	if c.deferred.hasTransaction(1) || !c.deferred.hasTransaction(2) || !c.queue.hasTransaction(3) {
 		t.Fatal("expected only the transfer that no batch has to be deferred")
 	}
-	if c.runMaintenance(busyMaintenanceInterval, false, func() { c.stateFirmBacklog(2) }); !c.queue.hasTransaction(2) || c.queue.hasTransaction(1) {
+	if c.runMaintenance(busyMaintenanceInterval, false, func() { c.stateFirmBacklog(2) }); !c.isLeaving(2) || c.isLeaving(1) {
 		t.Errorf("after %v, expected the deferred transfer in the queue, and not the batched one", maxDeferral)
 	}
 }
@@ -72,7 +69,7 @@ func TestOwnerQueuesItsTransactionsBeforeThoseOfItsSibling(t *testing.T) {
 		}
 	}
 	for !c.queue.isEmpty() {
-		c.queue.cutBatch(maxBatchBytes)
+		c.queue.cutBatch(maxBatchBytes, divertNothing)
 	}
 	if c.maintainSending(); !c.queue.hasTransaction(1) {
 		t.Error("the sibling's oldest transaction is still deferred behind an empty queue")
@@ -107,22 +104,13 @@ func TestDeferralLastsAsLongAsTheOwnersQueue(t *testing.T) {
 	}
 }
 
-func TestAnotherBatchTakesARequeuedCopyOnlyOnceAndOnlyInADrain(t *testing.T) {
-	for drainEnd, expectedCount := range map[time.Duration]int{0: 0, never: 1} {
-		c, transaction := newTestCore(8, 2), newTestTransaction(1, 0, minBatchBytes)
-		c.chain.drainEnd = drainEnd
-		held, takenCount := c.holdTestBatch(2, transaction), 0
-		c.handleSubmission(transaction)
-		for range 3 {
-			c.requeueSubmissions(held)
-			c.now += queueTarget
-			if held = c.holdTestBatch(2, transaction); !c.queue.hasTransaction(1) {
-				takenCount++
-			}
-		}
-		if takenCount != expectedCount {
-			t.Errorf("with drainEnd %v it left the queue %d times, expected %d", drainEnd, takenCount, expectedCount)
-		}
+func TestAnotherBatchDoesNotTakeARequeuedSubmission(t *testing.T) {
+	c, transaction := newTestCore(8, 2), newTestTransaction(1, 0, minBatchBytes)
+	held := c.holdTestBatch(2, transaction)
+	c.handleSubmission(transaction)
+	c.requeueSubmissions(held)
+	if c.holdTestBatch(2, transaction); !c.queue.hasTransaction(1) {
+		t.Error("it left the queue")
 	}
 }
 
@@ -134,8 +122,22 @@ func TestBacklogOfOneFirmDefersNoCopyOfAnother(t *testing.T) {
 	if c.runMaintenance(5*time.Second, true, nil); !c.deferred.hasTransaction(1) {
 		t.Fatal("the copy is not deferred during the halt")
 	}
-	c.runMaintenance(2*maxReleaseSpread, false, func() { c.stateFirmBacklog(faultyValidator) })
+	c.runMaintenance(10*time.Second, false, func() { c.stateFirmBacklog(faultyValidator) })
 	if c.deferred.hasTransaction(1) {
-		t.Errorf("the copy is still deferred %v after the halt", 2*maxReleaseSpread)
+		t.Error("the copy is still deferred 10 s after the halt")
+	}
+}
+
+func TestSenderDefersWhatASiblingOwnsOnceAPartitionBetweenThemHeals(t *testing.T) {
+	const count = 100
+	c := newTestCore(8, 2)
+	c.runMaintenance(10*time.Second, true, nil)
+	for fingerprint := range uint64(count) {
+		c.handleSubmission(newTestTransaction(fingerprint+1, 0, 500))
+	}
+	c.applyTestBlock(7)
+	c.stateFirmBacklog(1)
+	if transactions, _ := c.cutBatch(); len(transactions) != count/2 || !c.deferred.hasTransaction(1) {
+		t.Errorf("the batch has %d transactions, expected the %d that this validator owns", len(transactions), count/2)
 	}
 }

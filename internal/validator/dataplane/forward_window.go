@@ -1,82 +1,60 @@
 package dataplane
 
-import "time"
+import (
+	"time"
 
-// initialForwardBytes is the sum of all forward windows when they start to apply.
-const initialForwardBytes = 1 << 20
+	"golang.org/x/time/rate"
+)
+
+const (
+	// maxForwardWindowBytes does not limit the forward rate on any supported path.
+	maxForwardWindowBytes = 256 << 10
+	// resumedForwardBytes is the sum of the idle validators' forward windows after an overdue block.
+	resumedForwardBytes = 1 << 20
+	// A backlog leaves at backlogRateFactor times the maximum forward rate, which is below what a batcher accepts.
+	backlogRateFactor = 1.5
+)
 
 // forwardWindow bounds the bytes that a validator has forwarded, and has not yet validated in a batch.
 //
-// A sender has at least one batch in flight, so hundreds of senders exceed what slow validators can validate, whatever their
-// windows are. They forward instead. A forward's flight includes the wait for this validator's own workers, so the load follows
-// the CPU time with no acknowledgment, and the excess waits in the queues, where batches remove the copies of clients' retries.
+// A forward's flight includes the wait for this validator's own workers, so the load follows the links and the CPU time with no
+// acknowledgment. The excess waits in the queues, where batches remove the copies of clients' retries.
 type forwardWindow struct {
+	*environment
 	// sizeBytes doubles in each round trip that it limits, and halves when a forward is slow. One transaction always fits.
 	sizeBytes, flightBytes int
 	// decreaseTime is when sizeBytes last fell. Earlier forwards say nothing of the new size.
 	decreaseTime time.Duration
+	limiter      *rate.Limiter
 }
 
-func (w *forwardWindow) hasRoom() bool { return w.flightBytes == 0 || w.flightBytes < w.sizeBytes }
-
-// reset admits what is in flight already, or an even part of initialForwardBytes.
-func (w *forwardWindow) reset(validatorCount int) {
-	w.sizeBytes = max(min(initialForwardBytes/max(validatorCount, 1), minBatchBytes), 2*w.flightBytes)
-}
-
-// adapt takes the forwards in flight, and those that have just ended. One is slow after half of its time until deadline.
-func (w *forwardWindow) adapt(forwarded []forward, now, deadline time.Duration) {
-	for _, sent := range forwarded {
-		switch {
-		case sent.sendTime <= w.decreaseTime:
-		case sent.sendTime < deadline+(now-deadline)/2:
-			w.sizeBytes, w.decreaseTime = w.sizeBytes/2, now
-		case !sent.isForwarded && w.sizeBytes < 2*w.flightBytes:
-			w.sizeBytes += sent.ByteCount
-		}
-	}
-}
-
-// usesForwardWindow reports that hundreds of validators may have as much to send as this one. That holds for any small amount
-// while the CPU is short, and for the retry copies of other firms' transactions after a halt.
-func (c *Core) usesForwardWindow() bool {
-	if c.self == nil {
+// reserveBytes reports whether byteCount may be forwarded now, and adds it to the flight if so.
+func (w *forwardWindow) reserveBytes(byteCount int) bool {
+	bytesPerSecond := backlogRateFactor * w.computeMaxForwardRate()
+	if w.flightBytes > 0 && w.flightBytes >= w.sizeBytes || !w.takeTokens(&w.limiter, bytesPerSecond, bytesPerSecond, byteCount) {
 		return false
 	}
-	if c.isShortOfCPU() && !c.forwarder.fillsBatches() {
-		return true
-	}
-	firm := c.self.firm.id
-	return c.now < c.copiesEnd && 2*(c.queue.getFirmByteCount(firm)+c.deferred.getFirmByteCount(firm)) < c.countUnsentBytes()
+	w.flightBytes += byteCount
+	return true
 }
 
-func (c *Core) maintainForwardWindow() {
-	if c.chain.isRecovering(c.now) && c.deferred.getByteCount() > 0 || c.now < c.copiesEnd && c.countUnsentBytes() > 0 {
-		c.copiesEnd = c.now + lossTimeout
-	}
-	if !c.usesForwardWindow() {
-		c.forwarder.window.reset(len(c.current))
+func (w *forwardWindow) recordDelivery(byteCount int) {
+	w.flightBytes -= byteCount
+	w.sizeBytes = min(w.sizeBytes+byteCount, maxForwardWindowBytes)
+}
+
+func (w *forwardWindow) recordMiss(byteCount int) { w.flightBytes -= byteCount }
+
+func (w *forwardWindow) recordDelay(sendTime time.Duration) {
+	if sendTime > w.decreaseTime {
+		w.sizeBytes, w.decreaseTime = min(w.sizeBytes, w.flightBytes)/2, w.now
 	}
 }
 
-// mustForward reports that the queue leaves through the forward window, and not in batches of this validator.
-func (c *Core) mustForward() bool {
-	if c.hasUnforwardable || !c.usesForwardWindow() {
-		return false
-	}
-	return !c.chain.isBatcher(c.self.id) && !c.queue.hasForwards() && !c.queue.hasLostBatch()
-}
-
-// forwardQueued pauses during a late round, whose votes need the CPU time.
-func (c *Core) forwardQueued() {
-	c.hasUnforwardable = c.hasUnforwardable && !c.queue.isEmpty()
-	for !c.queue.isEmpty() && c.mustForward() && c.canSend() && !c.chain.isBlockOverdue(c.now) && c.forwarder.window.hasRoom() {
-		s, batcher := c.submissions.find(c.queue.peekTransaction().Fingerprint), c.forwarder.findAnyBatcher()
-		if c.hasUnforwardable = batcher == nil || s.forwardCount >= contendedForwardCount; c.hasUnforwardable {
-			return
-		}
-		c.queue.popTransaction()
-		s.wasRequeued = false
-		c.forwarder.forwardSubmission(s, batcher)
+// maintain shrinks the window once a block is overdue, because every validator may then collect a backlog.
+func (w *forwardWindow) maintain() {
+	if w.chain.isBlockOverdue(w.now) && w.decreaseTime <= w.chain.lastBlockTime {
+		w.sizeBytes = min(w.sizeBytes, max(resumedForwardBytes/max(len(w.current), 1), 2*w.flightBytes))
+		w.decreaseTime = w.now
 	}
 }

@@ -25,7 +25,7 @@ func TestRetryCopiesOfOtherFirmsLeaveThroughTheForwardWindow(t *testing.T) {
 		if c.getCutTime() != never {
 			t.Fatalf("at %v the validator would broadcast its copies, as would every other", c.now)
 		}
-		if limit := initialForwardBytes/validatorCount + transactionBytes; c.forwarder.window.flightBytes > limit {
+		if limit := resumedForwardBytes/validatorCount + transactionBytes; c.forwarder.window.flightBytes > limit {
 			t.Fatalf("%d bytes are forwarded, expected at most %d", c.forwarder.window.flightBytes, limit)
 		}
 	})
@@ -34,27 +34,10 @@ func TestRetryCopiesOfOtherFirmsLeaveThroughTheForwardWindow(t *testing.T) {
 	}
 }
 
-func TestValidatorThatIsShortOfCPUBroadcastsWhatEveryBatcherDrops(t *testing.T) {
-	c := newTestCore(128, 1)
-	c.freeWorkerCount = 1
-	for proposer := range protocol.ValidatorID(3) {
-		c.applyTestBlock(1 + proposer)
-	}
-	recordDelay := func() { c.recordTimerDelay(c.now, 20*time.Millisecond) }
-	c.runMaintenance(time.Second, false, recordDelay)
-	c.handleSubmission(newTestTransaction(1, 0, 500))
-	c.runMaintenance(time.Minute, false, recordDelay)
-	if count := c.counters.ForwardedTransactions; count != contendedForwardCount || c.getCutTime() == never {
-		t.Errorf("the transaction was forwarded %d times and its cut time is %v, expected %d times and a batch", count, c.getCutTime(), contendedForwardCount)
-	}
-}
-
 func TestSweepDropsAForwardThatTheLedgerHasDecided(t *testing.T) {
 	c := newTestCore(128, 1)
-	recordDelay := func() { c.recordTimerDelay(c.now, 20*time.Millisecond) }
-	c.runMaintenance(time.Second, false, recordDelay)
 	c.handleSubmission(newTestTransaction(1, 0, 500))
-	c.runMaintenance(2*sweepInterval, false, recordDelay)
+	c.runMaintenance(2*sweepInterval, false, nil)
 	for _, action := range c.actions {
 		if check, isCheck := action.(CheckObsolete); isCheck {
 			c.finishSweep(ObsoleteFound(check))
@@ -62,5 +45,25 @@ func TestSweepDropsAForwardThatTheLedgerHasDecided(t *testing.T) {
 	}
 	if c.runMaintenance(busyMaintenanceInterval, false, nil); c.FindSubmission(1) != nil || len(c.forwarder.forwarded) > 0 {
 		t.Error("the submission is still pending or forwarded")
+	}
+}
+
+func TestForwardWindowHalvesOnceForSlowForwardsAndGrowsWithDeliveries(t *testing.T) {
+	const byteCount = 1000
+	w := &forwardWindow{environment: newTestEnvironment(4, 1), sizeBytes: maxForwardWindowBytes}
+	for range 8 {
+		w.reserveBytes(byteCount)
+	}
+	w.now = time.Second
+	w.recordDelay(time.Millisecond)
+	w.recordDelay(2 * time.Millisecond)
+	if w.sizeBytes != 4*byteCount || w.reserveBytes(byteCount) {
+		t.Fatalf("the window has %d bytes, expected it to be full at %d", w.sizeBytes, 4*byteCount)
+	}
+	for range 3 {
+		w.recordDelivery(byteCount)
+	}
+	if !w.reserveBytes(byteCount) {
+		t.Errorf("a window of %d bytes with %d in flight is full", w.sizeBytes, w.flightBytes)
 	}
 }

@@ -7,36 +7,38 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 )
 
+// journal/few-senders.md has the measurements behind these values.
 const (
+	// A transaction that has missed this many deadlines goes into a batch of this validator. A validator that
+	// waits for the CPU makes more attempts, because it probably causes the misses itself.
+	ownFirmAttemptCount, otherFirmAttemptCount, contendedAttemptCount = 2, 3, 8
+	// The deadline doubles from the third attempt on, maxDeadlineDoublings times at most.
+	maxDeadlineDoublings = 2
+
 	// forwardInterval lets transactions share a datagram, and separates the copies of one. In one datagram,
 	// copies would share its loss and delay.
 	forwardInterval = 4 * time.Millisecond
 	// Above highForwardJitter a forward has a third copy, because the earliest of several cuts the jitter.
 	highForwardJitter = 140 * time.Millisecond
-	// Where a proposal cannot list a batch from each validator, a small amount is forwarded crowdedForwardCount times.
-	// A validator that waits for the CPU makes contendedForwardCount attempts, because it probably causes the misses itself.
-	crowdedForwardCount, contendedForwardCount = 2, 8
 )
 
 // computeMaxForwardRate returns the bytes a second above which a validator fills batches of its own.
 func (e *environment) computeMaxForwardRate() float64 {
-	return minBatchBytes / e.computeBatchInterval().Seconds()
+	return minBatchBytes / e.computeFillTime().Seconds()
 }
 
 // forwarder sends submissions that would make a small batch to the batcher, which merges those of all validators.
 //
-// A submission is forwarded once. If no batch has it by its deadline, this validator broadcasts it, whether the
-// batcher is dead, cut off, slow or faulty. Among hundreds of validators, or on a contended CPU, a substitute is tried
-// first: one missed deadline would otherwise make each of them send a small batch.
+// If no batch has a forward by its deadline, the next recent proposer gets it, whether the batcher is dead, cut off, slow
+// or faulty. Only after several misses does this validator broadcast it, because all validators miss the same batcher.
 type forwarder struct {
 	*environment
 	submitted meter
+	window    forwardWindow
 	// forwarded is in send order. An element whose submission is no longer forwarded is dropped lazily.
 	forwarded []forward
-	// failed have missed a deadline, and get no more forwards in their turn.
+	// failed have missed a deadline, and get no more forwards while another batcher is left.
 	failed []*peer
-
-	window forwardWindow
 
 	outgoing      []outgoingForward
 	lastFlushTime time.Duration
@@ -46,7 +48,12 @@ type forward struct {
 	*submission
 	batcher  *peer
 	sendTime time.Duration
+	// attempt counts from 1.
+	attempt uint8
 }
+
+// isPending reports that no batch has the submission, and that it has not been forwarded since.
+func (f forward) isPending() bool { return f.isForwarded && f.forwardCount == f.attempt }
 
 // outgoingForward is a Forward that is sent with several flushes.
 type outgoingForward struct {
@@ -58,17 +65,7 @@ type outgoingForward struct {
 }
 
 func newForwarder(e *environment) *forwarder {
-	return &forwarder{environment: e, lastFlushTime: distantPast}
-}
-
-// selectBatcher counts a submission of byteCount, and returns the first batcher that isUsable accepts, or nil if this
-// validator should batch it.
-func (f *forwarder) selectBatcher(byteCount int, isUsable func(*peer) bool) *peer {
-	f.submitted.add(f.now, byteCount)
-	if f.fillsBatches() {
-		return nil
-	}
-	return f.findBatcher(isUsable)
+	return &forwarder{environment: e, window: forwardWindow{environment: e, sizeBytes: maxForwardWindowBytes}, lastFlushTime: distantPast}
 }
 
 // fillsBatches reports a rate of submissions at which this validator batches them itself.
@@ -76,52 +73,42 @@ func (f *forwarder) fillsBatches() bool {
 	return f.submitted.getRate(f.now) > f.computeMaxForwardRate()
 }
 
-// findAnyBatcher starts again with the first once all have failed. It returns nil if this validator is next.
-func (f *forwarder) findAnyBatcher() *peer {
-	acceptAny := func(*peer) bool { return true }
-	if f.findBatcher(acceptAny) == nil {
-		f.failed = nil
+// hasAttemptsLeft reports whether s may be forwarded again.
+func (f *forwarder) hasAttemptsLeft(s *submission) bool {
+	switch {
+	case f.contention.IsContended():
+		return s.forwardCount < contendedAttemptCount
+	case s.Firm == f.self.firm.id:
+		return s.forwardCount < ownFirmAttemptCount
 	}
-	return f.findBatcher(acceptAny)
+	return s.forwardCount < otherFirmAttemptCount
 }
 
-func (f *forwarder) findBatcher(isUsable func(*peer) bool) *peer {
+// selectBatcher returns the first batcher that has not failed, and prefers one that isUsable accepts. It may be this validator.
+func (f *forwarder) selectBatcher(isUsable func(*peer) bool) *peer {
+	var candidates []*peer
 	for _, id := range f.chain.listBatchers() {
-		batcher := f.findPeer(id)
-		if batcher == f.self {
-			break
-		}
-		if batcher != nil && !slices.Contains(f.failed, batcher) && isUsable(batcher) {
-			return batcher
+		if batcher := f.findPeer(id); batcher != nil && !slices.Contains(f.failed, batcher) {
+			candidates = append(candidates, batcher)
 		}
 	}
-	return nil
-}
-
-// selectSubstitute returns a batcher for s, or nil if this validator should send it. That has unsentBytes more in its queues.
-func (f *forwarder) selectSubstitute(s *submission, unsentBytes int) *peer {
-	isCrowded := len(f.current)*len(f.current) > maxManifestCopies
-	mayForward := isCrowded && s.forwardCount < crowdedForwardCount || f.contention.IsContended() && s.forwardCount < contendedForwardCount
-	if !mayForward || s.wasRequeued {
-		return nil
+	switch index := slices.IndexFunc(candidates, isUsable); {
+	case index >= 0:
+		return candidates[index]
+	case len(candidates) > 0:
+		return candidates[0]
+	case len(f.failed) == 0:
+		return f.self // No recent proposer is a member.
 	}
-	for _, sent := range f.forwarded {
-		if unsentBytes >= minBatchBytes {
-			break
-		}
-		unsentBytes += sent.ByteCount
-	}
-	if unsentBytes+s.ByteCount >= minBatchBytes {
-		return nil
-	}
-	return f.findAnyBatcher()
+	f.failed = nil
+	return f.selectBatcher(isUsable)
 }
 
 func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
-	s.isForwarded, s.wasForwarded, f.forwarded = true, true, append(f.forwarded, forward{s, batcher, f.now})
-	f.counters.ForwardedTransactions++
+	s.isForwarded, s.wasRequeued = true, false
 	s.forwardCount++
-	f.window.flightBytes += s.ByteCount
+	f.forwarded = append(f.forwarded, forward{submission: s, batcher: batcher, sendTime: f.now, attempt: s.forwardCount})
+	f.counters.ForwardedTransactions++
 	byteCount := forwardLengthBytes + s.ByteCount
 	if count := len(f.outgoing); count > 0 {
 		if last := &f.outgoing[count-1]; last.sentCount == 0 && last.batcher == batcher && last.byteCount+byteCount <= transport.MaxPayload {
@@ -141,7 +128,7 @@ func (f *forwarder) getFlushTime() time.Duration {
 
 func (f *forwarder) flush(jitter time.Duration) {
 	copyCount := 2
-	if jitter > highForwardJitter && !f.isShortOfCPU() {
+	if jitter > highForwardJitter && !f.contention.IsContended() {
 		copyCount = 3
 	}
 	for index, outgoing := range f.outgoing {
@@ -152,25 +139,29 @@ func (f *forwarder) flush(jitter time.Duration) {
 	f.lastFlushTime = f.now
 }
 
-// takeOverdue returns the submissions that were forwarded before deadline and are in no batch. It adds the later
-// ones of the same batcher, so that one batch replaces them all. A miss during a late round does not count.
-func (f *forwarder) takeOverdue(deadline time.Duration) (overdue []*submission) {
+// takeOverdue returns the submissions that have missed their deadline, which is timeout for a first attempt. It adds the
+// later ones of the same batcher, which would miss theirs too. A forward that takes over usualTime shrinks the window.
+func (f *forwarder) takeOverdue(timeout, usualTime time.Duration) (overdue []*submission) {
 	f.failed = slices.DeleteFunc(f.failed, func(batcher *peer) bool { return !f.chain.isBatcher(batcher.id) })
-	f.window.adapt(f.forwarded, f.now, deadline)
+	f.window.maintain()
 	f.forwarded = slices.DeleteFunc(f.forwarded, func(sent forward) bool {
-		if sent.isForwarded && sent.sendTime < deadline && !slices.Contains(f.failed, sent.batcher) {
+		if !sent.isPending() {
+			f.window.recordDelivery(sent.ByteCount)
+			return true
+		}
+		age := f.chain.computeSendingTime(f.now, sent.sendTime)
+		if age > timeout<<min(max(int(sent.attempt)-2, 0), maxDeadlineDoublings) && !slices.Contains(f.failed, sent.batcher) {
 			f.failed = append(f.failed, sent.batcher)
 		}
-		if sent.isForwarded && slices.Contains(f.failed, sent.batcher) {
-			if sent.isForwarded = false; !f.chain.isSteady(f.now, f.now-sent.sendTime) {
-				sent.forwardCount = 0
+		if !slices.Contains(f.failed, sent.batcher) {
+			if age > usualTime {
+				f.window.recordDelay(sent.sendTime)
 			}
-			overdue = append(overdue, sent.submission)
+			return false
 		}
-		if !sent.isForwarded {
-			f.window.flightBytes -= sent.ByteCount
-		}
-		return !sent.isForwarded
+		sent.isForwarded, overdue = false, append(overdue, sent.submission)
+		f.window.recordMiss(sent.ByteCount)
+		return true
 	})
 	return overdue
 }

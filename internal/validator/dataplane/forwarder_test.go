@@ -20,20 +20,57 @@ func newTestForwarder() *forwarder {
 }
 
 func TestOneMissedDeadlineReturnsAllForwardsOfThatBatcher(t *testing.T) {
+	const step = 500 * time.Millisecond
 	f := newTestForwarder()
-	batcher := f.selectBatcher(1, isAnyPeer)
+	batcher := f.selectBatcher(isAnyPeer)
 	var sent []*submission
 	for fingerprint := range uint64(3) {
 		sent = append(sent, &submission{Transaction: newTestTransaction(fingerprint, 0, 500)})
 		f.forwardSubmission(sent[fingerprint], batcher)
-		f.now += time.Second
+		f.now += step
 	}
 	sent[0].isForwarded = false // A batch has it.
-	if overdue := f.takeOverdue(time.Second); batcher.id != 2 || len(overdue) > 0 {
+	if overdue := f.takeOverdue(2*step, never); batcher.id != 2 || len(overdue) > 0 {
 		t.Fatalf("validator %d is the batcher and %d forwards are overdue, expected 2 and 0", batcher.id, len(overdue))
 	}
-	if overdue := f.takeOverdue(time.Second + 1); !slices.Equal(overdue, sent[1:]) || f.selectBatcher(1, isAnyPeer).id != 3 {
-		t.Errorf("%d forwards are overdue, expected 2 and a substitute batcher", len(overdue))
+	if overdue := f.takeOverdue(2*step-1, never); !slices.Equal(overdue, sent[1:]) || f.selectBatcher(isAnyPeer).id != 3 {
+		t.Errorf("%d forwards are overdue, expected 2 and the next batcher", len(overdue))
+	}
+}
+
+func TestTransactionGoesToRecentProposersBeforeABatchOfItsOwn(t *testing.T) {
+	for name, test := range map[string]struct {
+		firm          protocol.FirmID
+		byteCount     int
+		timerDelay    time.Duration
+		expectedCount int
+	}{
+		"its own firm":  {0, 500, 0, ownFirmAttemptCount},
+		"another firm":  {1, 500, 0, otherFirmAttemptCount},
+		"a whole batch": {0, minBatchBytes, 0, 0},
+		"contended":     {0, 500, 20 * time.Millisecond, contendedAttemptCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCore(128, 1)
+			c.freeWorkerCount = 1
+			for proposer := range protocol.ValidatorID(3) {
+				c.applyTestBlock(1 + proposer)
+			}
+			var batchers []*peer
+			runStep := func() {
+				c.recordTimerDelay(test.timerDelay)
+				c.chain.lastBlockTime = c.now
+				if len(c.forwarder.forwarded) > 0 && int(c.forwarder.forwarded[0].attempt) > len(batchers) {
+					batchers = append(batchers, c.forwarder.forwarded[0].batcher)
+				}
+			}
+			c.runMaintenance(time.Second, true, runStep)
+			c.handleSubmission(newTestTransaction(1, test.firm, test.byteCount))
+			c.runMaintenance(3*time.Minute, true, runStep)
+			if len(batchers) != test.expectedCount || len(slices.Compact(batchers)) != test.expectedCount || c.getCutTime() == never {
+				t.Errorf("it was forwarded %d times and its cut time is %v, expected %d changing batchers and a batch", len(batchers), c.getCutTime(), test.expectedCount)
+			}
+		})
 	}
 }
 

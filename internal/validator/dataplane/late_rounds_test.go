@@ -8,7 +8,7 @@ import (
 func TestDeferralEndsWhileEveryRoundIsLate(t *testing.T) {
 	const payingFirm, expectedRoundCount = 1, 3
 	c := newTestCore(8, 2)
-	roundDuration := c.chain.getRoundLimit() + maxDeferral + time.Second
+	roundDuration := 2*testRoundInterval + maxDeferral + time.Second
 	c.runMaintenance(roundDuration, true, nil)
 	c.handleSubmission(newTestTransaction(1, payingFirm, minBatchBytes))
 	for roundCount := range expectedRoundCount {

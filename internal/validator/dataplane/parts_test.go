@@ -124,3 +124,8 @@ func (c *Core) runMaintenance(duration time.Duration, isHalted bool, runStep fun
 		c.maintainParts()
 	}
 }
+
+// isLeaving reports that a submission is queued or forwarded.
+func (c *Core) isLeaving(fingerprint uint64) bool {
+	return c.queue.hasTransaction(fingerprint) || c.submissions.find(fingerprint).isForwarded
+}

@@ -61,18 +61,15 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 	if !held.hasNewTransfer() || !c.submissions.hasUnbatched() && c.queue.isEmpty() {
 		return
 	}
-	// In the drain after a halt, each validator with a retry copy has requeued it.
-	isDraining := c.chain.isRecovering(c.now) && c.queue.hasBacklog()
 	for _, entry := range batch.Entries {
 		if entry.Fingerprint == 0 {
 			continue
 		}
 		s := c.submissions.find(entry.Fingerprint)
-		if s != nil && s.wasRequeued && !isOwn && (!isDraining || s.wasRetaken) {
+		if s != nil && s.wasRequeued && !isOwn {
 			continue // A faulty batcher could take it out of the queue again and again.
 		}
 		if s != nil && !s.isBatched {
-			s.wasRetaken = s.wasRequeued
 			c.attachSubmission(s, held)
 			c.deferred.recordBatched(c.now, entry.Fingerprint)
 		}

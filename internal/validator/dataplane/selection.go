@@ -142,7 +142,7 @@ func sortFairly(batches []*heldBatch, computeCost func(*heldBatch) int, getFlow 
 
 // ListOverdueBatches supports the censorship rule for a new block of period 0 that arrived at arrivalTime, and whose
 // batches are all held. It returns the batches that manifest has room for but omits, that are in none of ancestors,
-// and that a clear majority holds and that were long listable by then. It returns none during and soon after a late round, when honest
+// and that a clear majority holds and that were long listable by then. It returns none during and soon after an overdue round, when honest
 // validators hold different batches.
 func (c *Core) ListOverdueBatches(arrivalTime time.Duration, manifest protocol.Manifest, ancestors ...protocol.Manifest) (overdue []protocol.Hash) {
 	age := c.stretchTimeout(max(minOverdueAge, 2*c.capacity.getBaseDelay()))

@@ -17,10 +17,10 @@ func TestSubmissionLeavesARefutedBatchLaterWhileAHaltDrains(t *testing.T) {
 			expected = lossTimeout
 		}
 		held.answerCount = minAnswerCount
-		if c.runMaintenance(expected, false, nil); c.queue.hasTransaction(1) {
+		if c.runMaintenance(expected, false, nil); c.isLeaving(1) {
 			t.Errorf("with wasHalted %t, the submission was queued within %v", wasHalted, expected)
 		}
-		if c.runMaintenance(busyMaintenanceInterval, false, nil); !c.queue.hasTransaction(1) || c.isUsableBatcher(held.sender) {
+		if c.runMaintenance(busyMaintenanceInterval, false, nil); !c.isLeaving(1) || c.isUsableBatcher(held.sender) {
 			t.Errorf("with wasHalted %t, expected the submission in the queue after %v, and no more forwards to that sender", wasHalted, expected)
 		}
 	}
@@ -64,25 +64,31 @@ func TestOwnBatchIsListedOnTrustOnlyWithoutASurge(t *testing.T) {
 	}
 }
 
-func TestSendersWaitForTheirTurnUnlessTheyCarryForwards(t *testing.T) {
-	const validatorCount, senderCount = 1000, 100
-	for _, isForward := range []bool{false, true} {
+func TestBatchesGrowUntilAProposalCanListThoseOfARound(t *testing.T) {
+	for validatorCount, expected := range map[int]float64{100: minBatchBytes, 2000: 1.5 * 2 * 5e6 / 160} {
 		c := newTestCore(validatorCount, 10)
-		for index := range senderCount {
-			c.shares.recordActivity(c.current[10*index])
+		c.capacity.load = meter{perSecond: 5e6}
+		c.queue.pushSubmission(newTestTransaction(1, 0, minBatchBytes))
+		c.queue.lastCutTime = 0
+		requireNear(t, "the batch size", float64(c.computeBatchBytes()), expected)
+		if waits := c.queue.getCutTime(c.computeBatchBytes()) > shortBatchInterval; waits != (expected > minBatchBytes) {
+			t.Errorf("among %d validators, a batch of %d bytes waits for more: %t", validatorCount, minBatchBytes, waits)
 		}
-		c.freeWorkerCount = 1
-		c.queue.pushSubmission(newTestTransaction(1, 0, 500))
-		c.startBuild(c.cutBatch())
-		// One batch in each turn of each sender is half of what proposals can list.
-		expected := 2 * testRoundInterval * senderCount / time.Duration(c.computeProposalLimits().BatchCount)
-		if isForward {
-			expected = max(c.computeBatchInterval(), c.window.getSendTime())
-			c.queue.pushForward(newTestTransaction(2, 0, 500), c.findPeer(1))
-		} else {
-			c.queue.pushSubmission(newTestTransaction(2, 0, 500))
-		}
-		requireNear(t, "the time of the next cut", float64(c.getCutTime()), float64(expected))
+	}
+}
+
+func TestSendersResumeAtTheirPhaseAfterAnOverdueBlock(t *testing.T) {
+	var delays []time.Duration
+	for _, phase := range []float64{0.25, 0.75} {
+		c := newTestCore(2000, 33)
+		c.freeWorkerCount, c.shares.phase = 1, phase
+		c.handleSubmission(newTestTransaction(1, 0, maxBatchBytes))
+		c.runMaintenance(10*time.Second, true, nil)
+		c.applyTestBlock(1999)
+		delays = append(delays, c.getCutTime()-c.now)
+	}
+	if delays[0] <= 0 || delays[1] < 2*delays[0] || delays[1] > activityLifetime {
+		t.Errorf("the first batches wait for %v, expected times that follow the phases", delays)
 	}
 }
 
@@ -100,18 +106,5 @@ func TestBatcherTakesABoundedRateOfEachValidatorsForwards(t *testing.T) {
 	requireNear(t, "the accepted part of its sibling's forwards", sendForwards(3, 100), 100*500)
 	if c.limits.penalizeForwards(c.findPeer(3), errInvalidForward); sendForwards(3, 1) > 0 {
 		t.Error("a forward was accepted after an invalid one")
-	}
-}
-
-func TestOnlyABatchWithRoomLeftUsesATurn(t *testing.T) {
-	for transactionCount, usesTurn := range map[uint64]bool{1: true, 3: false} {
-		c := newTestCore(8, 2)
-		c.shares.recordActivity(c.self)
-		for fingerprint := range transactionCount {
-			c.queue.pushSubmission(newTestTransaction(fingerprint+1, 0, maxBatchBytes/2+1))
-		}
-		if c.startBuild(c.cutBatch()); (c.turnTime > c.now) != usesTurn {
-			t.Errorf("after a batch with 1 of %d large transactions, the next turn is in %s", transactionCount, c.turnTime-c.now)
-		}
 	}
 }

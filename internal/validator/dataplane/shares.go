@@ -16,12 +16,6 @@ const (
 	activityLifetime = 2 * time.Second
 	// minBatchCharge is the least that a batch counts, so that the limits on bytes also bound batch counts.
 	minBatchCharge = minBatchBytes
-	// All senders together cut one batch that is not full in turnPerValidator for each validator, which is half of
-	// what proposals can list.
-	turnPerValidator = 12500 * time.Nanosecond
-	// A small batch has up to twice the shards for each byte, and costs every validator a signature check. So a turn
-	// takes at least minTurn, and minBacklogTurn while the rate is scarce.
-	minTurn, minBacklogTurn = 10 * time.Millisecond, 25 * time.Millisecond
 )
 
 func computeCharge(byteCount int) int { return max(byteCount, minBatchCharge) }
@@ -33,13 +27,14 @@ func computeCharge(byteCount int) int { return max(byteCount, minBatchCharge) }
 // A sender always has its weight's part of the capacity, whatever the others use or state.
 type shares struct {
 	*environment
-	usages      table[protocol.ValidatorID, usage]
-	firmSenders table[protocol.FirmID, []*usage]
-	senders     []*usage
+	usages          table[protocol.ValidatorID, usage]
+	firmSenders     table[protocol.FirmID, []*usage]
+	senders         []*usage
+	firmBacklogEnds table[protocol.FirmID, time.Duration]
 	// backlogTime is when another validator last stated a backlog, and ownBacklogTime when this one did. Its current
 	// run of such batches began at ownBacklogStart.
 	backlogTime, ownBacklogTime, ownBacklogStart time.Duration
-	// phase is this validator's position in a turn interval, from 0 to 1.
+	// phase, from 0 to 1, separates the senders that resume at the same time.
 	phase float64
 }
 
@@ -74,6 +69,9 @@ func (s *shares) recordBroadcast(sender *peer, byteCount int, report Report) {
 	u := s.recordActivity(sender)
 	u.bytes.add(s.now, byteCount)
 	u.report, u.broadcastTime = report, s.now
+	if report.HasFirmBacklog {
+		*s.firmBacklogEnds.obtain(u.firm.id) = s.now + activityLifetime
+	}
 	switch {
 	case !report.HasBacklog:
 	case sender != s.self:
@@ -109,28 +107,10 @@ func (s *shares) hasAnyBacklog() bool {
 
 func (s *shares) hasBacklog(sender *peer) bool { return s.usages.obtain(sender.id).report.HasBacklog }
 
-// hasFirmBacklog reports whether a validator of firm has a backlog of that firm's transactions.
+// hasFirmBacklog reports whether a validator of firm has a backlog of that firm's transactions. It outlasts the
+// backlog, whose last batches are then still on their way.
 func (s *shares) hasFirmBacklog(firm protocol.FirmID) bool {
-	return slices.ContainsFunc(*s.firmSenders.obtain(firm), func(u *usage) bool { return u.report.HasFirmBacklog })
-}
-
-// computeTurnInterval returns the time in which each of senderCount senders has one turn.
-func (s *shares) computeTurnInterval(senderCount int) time.Duration {
-	turn := max(turnPerValidator*time.Duration(len(s.current)), minTurn)
-	if s.hasAnyBacklog() {
-		turn = max(turn, minBacklogTurn)
-	}
-	return turn * time.Duration(senderCount)
-}
-
-// getTurnInterval gives this validator's firm at least its weight's part of the turns, however many senders other
-// firms have.
-func (s *shares) getTurnInterval() time.Duration {
-	totalWeight := 0.0
-	for _, u := range s.senders {
-		totalWeight += u.firm.weight / float64(len(*s.firmSenders.obtain(u.firm.id)))
-	}
-	return min(s.computeTurnInterval(len(s.senders)), scaleDuration(s.computeTurnInterval(s.countFirmSenders(s.self)), totalWeight/s.self.firm.weight))
+	return s.now < *s.firmBacklogEnds.obtain(firm)
 }
 
 // ownsTransaction reports whether this validator is the one of its firm's senders that OwnerKey selects.

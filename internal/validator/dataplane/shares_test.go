@@ -64,13 +64,3 @@ func TestEachTransactionHasOneOwnerAmongItsFirmsSenders(t *testing.T) {
 		}
 	}
 }
-
-func TestProbesOfAFaultyMinorityDoNotPostponeAnotherFirmsTurn(t *testing.T) {
-	c := newTestCore(2000, 40)
-	for _, faulty := range c.current[len(c.current)-640:] {
-		c.handleMessage(faulty.id, &Probe{HashPrefixes: []uint64{}})
-	}
-	if interval := c.shares.getTurnInterval(); interval > testRoundInterval/4 {
-		t.Errorf("the turn interval is %v, expected at most %v", interval, testRoundInterval/4)
-	}
-}

@@ -2,14 +2,14 @@ package dataplane
 
 import "time"
 
-// submission is a transaction that this validator accepted. It is forwarded, in the batch queue, or in one held batch.
+// submission is a transaction that this validator accepted. It is deferred, queued, forwarded or in one held batch.
 type submission struct {
 	*Transaction
 	acceptTime             time.Duration
 	isForwarded, isBatched bool
 	forwardCount           uint8
-	// wasRequeued reports that a batch with it has failed, and wasRetaken that another has had it since.
-	wasForwarded, wasRequeued, wasRetaken bool
+	// wasRequeued reports that a batch with it has failed, and that it has not been forwarded since.
+	wasRequeued, wasDeferred bool
 }
 
 // submissions holds each accepted transaction until it is certified or can take no position.

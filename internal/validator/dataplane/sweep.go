@@ -50,7 +50,7 @@ func (c *Core) startSweep() {
 // listOldForwards returns the submissions that have long waited to be forwarded, or for their batcher. That drops what can take
 // no position, such as a transaction that catch-up has certified, and this would look like a missed deadline.
 func (c *Core) listOldForwards() (transactions []*Transaction) {
-	if !c.submissions.hasUnbatched() || !c.usesForwardWindow() || c.chain.isBlockOverdue(c.now) {
+	if !c.submissions.hasUnbatched() || c.isSender || c.chain.isBlockOverdue(c.now) {
 		return nil
 	}
 	for _, s := range c.submissions.byFingerprint {

@@ -68,6 +68,9 @@ func (w *window) setRate(bytesPerSecond float64) {
 	w.pacedBytes, w.paceTime, w.rate = w.countPacedBytes(), w.now, bytesPerSecond
 }
 
+// postponeSending lets the next batch wait for the time in which byteCount would be sent.
+func (w *window) postponeSending(byteCount float64) { w.pacedBytes, w.paceTime = byteCount, w.now }
+
 func (w *window) getRate() float64 { return w.rate }
 
 func (w *window) countPacedBytes() float64 {

@@ -37,11 +37,11 @@ var controls = []struct {
 		"TestBatchesThatFewValidatorsHoldDoNotDelayOthers", CheckNoSmallTarget,
 	},
 	{
-		"deadline_of_forwards", "forwarder.go", "sent.sendTime < deadline &&", "false &&",
+		"deadline_of_forwards", "forwarder.go", "if age > timeout<<", "if false && age > timeout<<",
 		"TestLatencyReturnsToBaselineWhileBatcherIsDown", CheckNoSmallTarget,
 	},
 	{
-		"deferral", "sending.go", "if mayDefer &&", "if false && mayDefer &&",
+		"deferral", "routing.go", "if !mayBeCopy ||", "if true || !mayBeCopy ||",
 		"TestRetriesDuringAHaltAreBroadcastAboutOnce", CheckOneCopy,
 	},
 	{
@@ -70,11 +70,10 @@ var controls = []struct {
 var unitControls = []struct{ name, file, original, replacement, test string }{
 	{"repair_budget", "repair.go", "if !r.takeTokens(", "if false && !r.takeTokens(", "TestRepairServesEachFirmItsWeightOfTheCapacity"},
 	{"repair_budget_by_firm", "repair.go", "r.servedBytes.obtain(from.firm.id)", "r.servedBytes.obtain(0)", "TestRepairServesEachFirmItsWeightOfTheCapacity"},
-	{"limit_of_forwards", "sending.go", "if c.limits.admitForward(", "if true || c.limits.admitForward(", "TestBatcherTakesABoundedRateOfEachValidatorsForwards"},
+	{"limit_of_forwards", "routing.go", "if c.limits.admitForward(", "if true || c.limits.admitForward(", "TestBatcherTakesABoundedRateOfEachValidatorsForwards"},
 	{"overrun", "reception.go", "|| r.isOverrunning(sender)", "", "TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized"},
 	{"overrun_of_an_honest_window", "reception.go", "|| rate < stuck.peakRate/2", "", "TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized"},
 	{"first_claim_of_a_prefix", "reception.go", "first == nil ||", "true ||", "TestClaimOfAnothersHashPrefixDoesNotDelayARequiredBatch"},
-	{"turns_by_firm", "shares.go", "totalWeight/s.self.firm.weight", "totalWeight*1e3", "TestProbesOfAFaultyMinorityDoNotPostponeAnotherFirmsTurn"},
 	{"held_share_by_firm", "sender_limits.go", "float64(firmCharge) > firmLimit", "true", "TestIncompleteBroadcastsOfAFaultyMinorityLeaveAGatewayItsFirmsShare"},
 	{"bound_of_feigned_loss", "conditions.go", "if a.outbound == nil {", "if false {", "TestBatcherCanFeignOnlyTheLossOfFaultyRelays"},
 	{"batches_of_a_proposal", "selection.go", "maxManifestCopies/max(", "100*maxManifestCopies/max(", "TestProposalListsFewerBatchesAmongMoreValidators"},

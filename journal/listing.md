@@ -1,0 +1,27 @@
+# Listing by a window of answers, and repair by offers
+
+**Problem.** In the drain on 2,000 validators, a proposal's voters waited 1.2 s for its batches, against 6 ms before the halt. A score confirmed a batch as soon as four more
+validators held it than lacked it, which a batch at 55% of stake soon reaches, and the verdict was final. Reopened verdicts, two denial weights and disputes each patched one case of that.
+
+**Rule.** Each batch keeps its last 32 answers until it leaves. 80% lists it at once, and a majority one repair time later. [The manual](../docs/data-plane.md#proposals) has the table.
+
+The figures are the worst firm's added p99, as a mean over 12 hard seeds of each attack (jitter of 100 ms or more, stake of 20% or more), in the simulator whose consensus was a model. Differences of 0.4 s are noise.
+
+| Variant | False denials | Private delivery | Flood of full batches |
+| --- | --- | --- | --- |
+| Scores | 0.67 s | 2.00 s | 3.65 s |
+| A window of answers; any 8 without a majority unlist the batch | 2.55 s | 3.80 s | 4.29 s |
+| Only a deficit of 4 unlists it; offers (measured together) | 0.98 s | 2.36 s | 5.88 s (9 seeds) |
+| A trusted batch under 80% waits for a repair time (not kept) | 1.96 s | 2.42 s | |
+| A sender with a stuck broadcast needs 80%, and gets no offers | | 3.11 s | 4.88 s |
+
+All rows after the first had a bug, which a unit test found later: sampling slowed down once a majority was reached, so an untrusted batch waited for the repair time instead of its 80%.
+
+- **"One repair time" needs a repair.** A validator with no shard of a batch has nothing to repair, so waiting gained nothing against a batcher that delivers to 40% of stake while 30% claim it.
+  The validator that gets a denial now offers one shard. That opens an ordinary broadcast at the receiver, within the sender's limits, and needs no new message.
+  A fetch by hash prefix was not built: it would bypass those limits, and validators of the previous release would not serve it.
+- **Offers spread a flood too,** so a sender whose broadcasts fail to complete gets none.
+- **Partitions.** The first plan listed, after period 0, only what was confirmed when the round began. Hardly any batch is, so one slow round would have cost two empty blocks. Counting silence
+  as a denial while a block is overdue gives a one-sided batch 60%, and any other 100%.
+
+With the real consensus, 48 validators on shared hosts and a halt of 15 s, the longest gap after the first block fell from 3.1 and 3.2 s to 2.1 and 2.4 s. The drain stayed at 22 to 24 s, because the rate bounds it.
