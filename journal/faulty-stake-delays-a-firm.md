@@ -14,3 +14,5 @@ Of 40 seeds with selective shards, 1 failed instead of 6. The four other seeds s
 **Why it was not kept.** It works only at the simulator's size. A request goes to two validators, so among 2,000 one of them hears from about 8% of stake in 8 s, by calculation. Scaled to that sample,
 about 3% of stake could make every sender add half to its bytes, by asking for repairs. And receivers whose own links are full ask in the same way, so they would get more bytes.
 A fix needs a sample of the receivers' loss that is drawn by stake, which is a new message, and a way to tell withheld shards from a full link.
+
+**Since then.** [Offers](listing.md) and [the rate's signals](one-rate.md) fixed seven of ten seeds. Selective shards (203) and private delivery (50618, 80440) remain.

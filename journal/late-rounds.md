@@ -16,4 +16,4 @@ the senders only the first seconds of each round: `TestSlowQuorumCarriesTheLoad`
 **Operations** are exempt, and so need batches of their own. Otherwise a revocation would wait for a block that it could have been in.
 
 **A wrong guess.** One definition of a late round looked simpler. But the rules that take back withheld batches are off after a late round, and at 3 s a faulty batcher could
-keep them off: the p99 of seed 50618 rose to 8.5 s.
+keep them off: the p99 of seed 50618 rose to 8.5 s. They now only restart their timeouts at an overdue block, so one definition is left.

@@ -7,77 +7,86 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/percentile"
 )
 
-// journal/shared-window.md has the measurements behind these values.
+// journal/one-rate.md has the measurements behind these values. Rates are in shard bytes a second.
 const (
-	// initialCapacity, in shard bytes a second, fits the slowest supported link of 100 Mbit/s.
-	initialCapacity = 11e6
-	// A load under minSurgeLoad fits any supported network.
-	minSurgeLoad = initialCapacity / 2
-	minCapacity  = 256 << 10
-	// queueTarget is the queueing delay, of links and CPUs together, at which the capacity stops growing.
-	queueTarget = 400 * time.Millisecond
-	// Without a queue the capacity is fastGain times the load, and slowGain within congestionMemory of a queue.
-	// With a queue it is at least minGain times the load.
-	fastGain, slowGain, minGain = 2, 1.25, 0.9
-	congestionMemory            = 8 * time.Second
-	// Shard loss of toleratedLoss above the calm one is a full link, whose buffer is shorter than queueTarget.
-	toleratedLoss = 0.03
-	// A queue leaves the capacity calmHeadroom above the calm load.
-	calmHeadroom = 1.5
-	// Each calm turn restores recoveryShare of what the capacity lacks of the initial one.
-	recoveryShare = 0.25
+	// A load under minSurgeLoad fits the slowest supported link, of 100 Mbit/s.
+	minSurgeLoad = 5.5e6
+	// minResumeRate is the least capacity after an overdue block, and minCapacity the least under congestion.
+	minResumeRate, minCapacity = 1 << 20, 256 << 10
+
+	// A severity of 1 is a queue of queueTarget, or a loss of toleratedLoss above the calm one.
+	queueTarget, toleratedLoss = 400 * time.Millisecond, 0.05
+	// The gain falls from maxGain with the severity, and is 1 at a severity of 1.
+	maxGain, minGain = 1.4, 0.7
+	// Loss and the quorum delay describe what was sent a second ago, so they count up to maxLaggingSeverity only.
+	maxLaggingSeverity = 1.25
+	// Well below a severity of 1, and congestionMemory after the last congestion, the gain is fastGain.
+	fastGain, congestionMemory = 2, 8 * time.Second
+	// Until then the capacity stays under the congested load, from initialProbeShare of it, rising with the square of the time.
+	initialProbeShare, probeAcceleration = 0.88, 0.007
+	// peakLoadDecay of the peak load is left after a second.
+	peakLoadDecay = 0.9
+	// A quorum delay counts for quorumDelayLifetime.
+	quorumDelayLifetime = 2 * time.Second
+	// Congestion leaves the capacity calmHeadroom above the calm load, and an overdue block resumeHeadroom above it.
+	calmHeadroom, resumeHeadroom = 1.2, 1.5
+	linkGain                     = 1.25
 
 	initialBaseDelay, maxBaseDelay = time.Second, 1500 * time.Millisecond
 )
 
 // capacity estimates the shard bytes a second that more than two thirds of stake can receive and validate.
 //
-// The estimate is the load, which every validator sees, times a gain that falls as the quorum delay of this
-// validator's batches rises above the base delay. All senders therefore reach nearly the same estimate with no
-// message between them. Only a queue or a late round lowers it, so it survives idle periods.
+// The estimate is the load times a gain that falls with the severity of congestion. Every validator sees the same load, and
+// about the same loss and wait for a worker, so all senders reach nearly the same estimate with no message between them.
+// Only congestion or an overdue block lowers it, so it survives idle periods.
 //
-// A slower path looks like a queue. So a queue takes the estimate no lower than the load that was last carried
+// A slower or lossier path looks like congestion. So that takes the estimate no lower than the load that was last carried
 // without a backlog, the calm load, and the base delay and the loss are measured again at that load.
 type capacity struct {
 	*environment
 	bytesPerSecond, linkRate float64
-	load, validatedLoad      meter
-	// validationWait is Core.computeValidationWait.
-	validationWait time.Duration
+	load                     meter
+	congestion
+	congestionTime time.Duration
+	// peakLoad is the highest recent load, and congestedLoad is what that was when the latest congestion began.
+	peakLoad, congestedLoad float64
+	updateTime              time.Duration
 
 	// These have a sample for each calm turn.
 	calmLoads, calmDeliveryRatios percentile.Window[float64]
-	hasBacklog                    bool
-	deliveryRatio                 float64
-	congestionTime                time.Duration
 
 	// baseDelays has one sample for each turn, so that faulty batchers' reports weigh by their stake. It is
 	// ownDelay if this validator has measured one since the previous turn, and otherwise reportedDelay.
 	baseDelays              percentile.Window[time.Duration]
 	ownDelay, reportedDelay time.Duration
-	latestDelay             time.Duration
+	// latestDelay is the quorum delay that was measured at latestDelayTime.
+	latestDelay, latestDelayTime time.Duration
+}
+
+// congestion is what this validator's own reception shows.
+type congestion struct {
+	// hasBacklog reports that some sender states one.
+	hasBacklog bool
+	// deliveryRatio is the share of shards that arrive.
+	deliveryRatio float64
+	// validationWait is that of the oldest batch that waits for a worker.
+	validationWait time.Duration
 }
 
 func newCapacity(e *environment) *capacity {
 	c := &capacity{
-		environment: e, bytesPerSecond: initialCapacity, linkRate: math.Inf(1), deliveryRatio: 1, congestionTime: distantPast,
-		baseDelays: percentile.NewWindow[time.Duration](recentBlockCount),
-		calmLoads:  percentile.NewWindow[float64](recentBlockCount), calmDeliveryRatios: percentile.NewWindow[float64](recentBlockCount),
+		environment: e, bytesPerSecond: minSurgeLoad, linkRate: math.Inf(1), congestion: congestion{deliveryRatio: 1},
+		congestionTime: distantPast, latestDelayTime: distantPast, baseDelays: percentile.NewWindow[time.Duration](recentBlockCount),
+		calmLoads: percentile.NewWindow[float64](recentBlockCount), calmDeliveryRatios: percentile.NewWindow[float64](recentBlockCount),
 	}
 	c.calmLoads.Add(0)
 	c.calmDeliveryRatios.Add(1)
 	return c
 }
 
-// getRate exceeds the link's rate by slowGain at most, which is the backlog from which the transport finds a higher one.
-// While batches wait for a worker, it is under the workers' rate: one of many senders measures a quorum delay only rarely.
-func (c *capacity) getRate() float64 {
-	rate := min(c.bytesPerSecond, slowGain*c.linkRate)
-	if gain := float64(c.getTargetDelay()) / float64(c.getBaseDelay()+c.validationWait); gain < 1 {
-		return min(rate, max(gain*c.validatedLoad.getRate(c.now), minCapacity))
-	}
-	return rate
-}
+// getRate exceeds the link's rate by linkGain at most, which is the backlog from which the transport finds a higher one.
+func (c *capacity) getRate() float64 { return min(c.bytesPerSecond, linkGain*c.linkRate) }
 
 // setLinkRate ignores 0. A validator relays as much as it receives, so its own link bounds the load.
 func (c *capacity) setLinkRate(bytesPerSecond float64) {
@@ -109,53 +118,13 @@ func (c *capacity) getReport() time.Duration {
 
 func (c *capacity) recordShard(byteCount int) { c.load.add(c.now, byteCount) }
 
-func (c *capacity) recordValidation(shardBytes int) { c.validatedLoad.add(c.now, shardBytes) }
-
 // recordReport takes the batcher's getReport.
 func (c *capacity) recordReport(baseDelay time.Duration) { c.reportedDelay = baseDelay }
 
-func (c *capacity) recordTurn() {
-	if delay := c.ownDelay; delay > 0 {
-		c.baseDelays.Add(delay)
-	} else if c.reportedDelay > 0 {
-		c.baseDelays.Add(min(c.reportedDelay, maxBaseDelay))
-	}
-	c.ownDelay, c.reportedDelay = 0, 0
-	if c.isCalm() {
-		c.calmDeliveryRatios.Add(c.deliveryRatio)
-	}
-	if !c.hasBacklog {
-		c.calmLoads.Add(c.getLoad())
-		c.bytesPerSecond += recoveryShare * max(initialCapacity-c.bytesPerSecond, 0)
-	}
-}
-
-func (c *capacity) getCalmDeliveryRatio() float64 { return c.calmDeliveryRatios.Get(50) }
-
-func (c *capacity) getFloor() float64 { return max(calmHeadroom*c.calmLoads.Get(50), minCapacity) }
-
-// restartAtFloor applies during a late round. Its backlog leaves all senders at once, before any has measured a queue.
-func (c *capacity) restartAtFloor() {
-	c.bytesPerSecond, c.congestionTime = min(c.bytesPerSecond, max(c.getFloor(), minSurgeLoad)), c.now
-}
-
-// isSurging reports a load that no recent block has shown to fit.
-func (c *capacity) isSurging() bool {
-	return c.getLoad() > max(fastGain*c.calmLoads.Get(50), minSurgeLoad)
-}
-
-func (c *capacity) isCalm() bool { return !c.hasBacklog || c.bytesPerSecond <= c.getFloor() }
-
-// update takes whether any sender has a backlog, and the share of shards that arrive.
-func (c *capacity) update(hasBacklog bool, deliveryRatio float64, validationWait time.Duration) {
-	c.hasBacklog, c.deliveryRatio, c.validationWait = hasBacklog, deliveryRatio, validationWait
-}
-
-// recordQuorumDelay takes the time from a broadcast of this validator to its quorum, and the highest load in that time.
-func (c *capacity) recordQuorumDelay(delay time.Duration, peakLoad float64) {
-	c.latestDelay = delay
-	baseDelay := c.getBaseDelay()
-	sample := min(delay, baseDelay)
+// recordQuorumDelay takes the time from a broadcast of this validator to its quorum.
+func (c *capacity) recordQuorumDelay(delay time.Duration) {
+	c.latestDelay, c.latestDelayTime = delay, c.now
+	sample := min(delay, c.getBaseDelay())
 	if c.isCalm() {
 		sample = min(delay, maxBaseDelay)
 	}
@@ -163,27 +132,94 @@ func (c *capacity) recordQuorumDelay(delay time.Duration, peakLoad float64) {
 		c.ownDelay = sample
 	}
 	c.ownDelay += (sample - c.ownDelay) / 4
+}
 
-	// The window, which is the capacity times the target delay, already slows the senders in proportion to the delay.
-	gain := max(float64(baseDelay+queueTarget)/float64(delay), minGain)
-	if delay < baseDelay+queueTarget/2 {
-		gain = fastGain
+func (c *capacity) recordTurn() {
+	if c.ownDelay > 0 {
+		c.baseDelays.Add(c.ownDelay)
+	} else if c.reportedDelay > 0 {
+		c.baseDelays.Add(min(c.reportedDelay, maxBaseDelay))
 	}
-	if c.now-c.congestionTime < congestionMemory {
-		gain = min(gain, slowGain)
+	c.ownDelay, c.reportedDelay = 0, 0
+	if c.isCalm() {
+		c.calmDeliveryRatios.Add(c.deliveryRatio)
 	}
-	if c.hasBacklog && c.deliveryRatio < c.getCalmDeliveryRatio()-toleratedLoss {
-		gain = minGain
+	if own, quorum := c.computeSeverities(); own > 1 && quorum > 1 && c.latestDelay > maxBaseDelay+queueTarget {
+		// No path is this slow, so the calm load itself no longer fits.
+		c.calmLoads.Add(min(c.calmLoads.Get(50), c.getLoad()/calmHeadroom))
+	} else if !c.hasBacklog {
+		c.calmLoads.Add(c.getLoad())
 	}
-	estimate := gain * max(peakLoad, c.getLoad())
-	if gain >= 1 {
-		// The load counts the shards that arrive, and the capacity those that are sent.
-		c.bytesPerSecond = max(c.bytesPerSecond, estimate/max(c.deliveryRatio, minDeliveryRatio))
+}
+
+func (c *capacity) getCalmDeliveryRatio() float64 { return c.calmDeliveryRatios.Get(50) }
+
+func (c *capacity) getFloor() float64 { return max(calmHeadroom*c.calmLoads.Get(50), minCapacity) }
+
+// getSurgeLoad returns the load above which no recent turn has shown that it fits.
+func (c *capacity) getSurgeLoad() float64 { return max(fastGain*c.calmLoads.Get(50), minSurgeLoad) }
+
+func (c *capacity) isSurging() bool { return c.getLoad() > c.getSurgeLoad() }
+
+func (c *capacity) isCalm() bool { return !c.hasBacklog || c.bytesPerSecond <= c.getFloor() }
+
+// computeSeverities returns the congestion of this validator's own reception, and that of the quorum.
+func (c *capacity) computeSeverities() (own, quorum float64) {
+	own = float64(c.validationWait) / float64(queueTarget)
+	if c.hasBacklog {
+		own = max(own, min((c.getCalmDeliveryRatio()-c.deliveryRatio)/toleratedLoss, maxLaggingSeverity))
+	}
+	if c.now-c.latestDelayTime < quorumDelayLifetime {
+		quorum = min(float64(c.latestDelay-c.getBaseDelay())/float64(queueTarget), maxLaggingSeverity)
+	}
+	return own, quorum
+}
+
+// updateRate follows the latest congestion.
+func (c *capacity) updateRate(latest congestion) {
+	c.peakLoad = max(c.peakLoad*math.Pow(peakLoadDecay, (c.now-c.updateTime).Seconds()), c.getLoad())
+	c.congestion, c.updateTime = latest, c.now
+	if c.chain.isBlockOverdue(c.now) {
+		// The backlog leaves all senders at once, before any of them has seen congestion.
+		c.bytesPerSecond = min(c.bytesPerSecond, max(resumeHeadroom*c.calmLoads.Get(50), minResumeRate))
 		return
 	}
-	if delay > maxBaseDelay+queueTarget {
-		// No path is this slow, so the calm load itself no longer fits.
-		c.calmLoads.Add(min(c.calmLoads.Get(50), estimate/calmHeadroom))
+	own, quorum := c.computeSeverities()
+	severity := max(own, quorum)
+	gain := max(maxGain-(maxGain-1)*severity, minGain)
+	if severity <= 1 {
+		c.raiseRate(gain, severity)
+		return
 	}
-	c.bytesPerSecond, c.congestionTime = max(estimate, c.getFloor()), c.now
+	floor := c.getFloor()
+	switch {
+	case own <= 1:
+		// Faulty relays can delay a quorum at any load, and the window already slows a sender in proportion.
+		floor = max(resumeHeadroom*fastGain*c.calmLoads.Get(50), minSurgeLoad)
+	case c.validationWait > c.getTargetDelay():
+		floor = minCapacity // The workers no longer carry the calm load.
+	}
+	if c.now-c.congestionTime > c.getTargetDelay() {
+		c.congestedLoad = c.peakLoad
+	}
+	c.bytesPerSecond, c.congestionTime = min(c.bytesPerSecond, max(gain*c.getLoad(), floor)), c.now
+}
+
+func (c *capacity) raiseRate(gain, severity float64) {
+	load := c.getLoad()
+	if load > maxGain*c.congestedLoad {
+		c.congestionTime = distantPast // The other senders have shown that it was chance.
+	}
+	target := gain * load
+	switch calmTime := c.now - c.congestionTime; {
+	case calmTime < congestionMemory:
+		target = min(target, c.congestedLoad*(initialProbeShare+probeAcceleration*calmTime.Seconds()*calmTime.Seconds()))
+	case c.chain.isRecovering(c.now):
+	case !c.hasBacklog:
+		target = max(fastGain*load, c.getSurgeLoad())
+	case severity < 0.5:
+		target = fastGain * load
+	}
+	// The load counts the shards that arrive, and the capacity those that are sent.
+	c.bytesPerSecond = max(c.bytesPerSecond, target/max(c.getCalmDeliveryRatio(), minDeliveryRatio))
 }

@@ -7,58 +7,82 @@ import (
 
 const testBaseDelay, testCalmLoad = 600 * time.Millisecond, 3e6
 
-// newCalmCapacity has measured testBaseDelay at testCalmLoad, and now sees a backlog.
+// newCalmCapacity has measured testBaseDelay at testCalmLoad.
 func newCalmCapacity() *capacity {
 	c := newCapacity(newTestEnvironment(4, 1))
 	for range recentBlockCount {
-		c.load = meter{perSecond: testCalmLoad, updateTime: c.now}
-		c.recordQuorumDelay(testBaseDelay, testCalmLoad)
+		c.observeLoad(testCalmLoad, testBaseDelay, congestion{deliveryRatio: 1})
 		c.recordTurn()
 	}
-	c.update(true, 1, 0)
 	return c
 }
 
-func TestCapacityDoublesWithTheLoadUntilAQueueShows(t *testing.T) {
+// observeLoad lets a timely round pass, with load and quorumDelay.
+func (c *capacity) observeLoad(load float64, quorumDelay time.Duration, latest congestion) {
+	c.now += testRoundInterval
+	c.applyTestBlock(1)
+	c.load = meter{perSecond: load, updateTime: c.now}
+	c.recordQuorumDelay(quorumDelay)
+	c.updateRate(latest)
+}
+
+var backlogWithoutLoss = congestion{hasBacklog: true, deliveryRatio: 1}
+
+func TestCapacityDoublesWithTheLoadAndThenStaysUnderTheCongestedOne(t *testing.T) {
 	c := newCalmCapacity()
-	requireNear(t, "the initial rate", c.getRate(), initialCapacity)
-	c.recordQuorumDelay(testBaseDelay, 11e6)
+	requireNear(t, "the calm rate", c.getRate(), fastGain*testCalmLoad)
+	c.observeLoad(11e6, testBaseDelay, backlogWithoutLoss)
 	requireNear(t, "the rate without a queue", c.getRate(), 22e6)
-	c.recordQuorumDelay(testBaseDelay+2*queueTarget, 20e6)
-	requireNear(t, "the rate with a queue", c.getRate(), minGain*20e6)
-	c.recordQuorumDelay(testBaseDelay, 18e6)
-	requireNear(t, "the rate soon after a queue", c.getRate(), slowGain*18e6)
+	c.observeLoad(20e6, testBaseDelay+2*queueTarget, backlogWithoutLoss)
+	requireNear(t, "the rate with a queue", c.getRate(), 18e6)
+	c.observeLoad(18e6, testBaseDelay, backlogWithoutLoss)
+	requireNear(t, "the rate soon after a queue", c.getRate(), 18e6)
+	c.observeLoad(30e6, testBaseDelay, backlogWithoutLoss)
+	requireNear(t, "the rate after a far higher load has fit", c.getRate(), 60e6)
 }
 
 func TestCapacitySurvivesIdleTimeAndStaysNearTheLink(t *testing.T) {
 	c := newCalmCapacity()
-	c.recordQuorumDelay(testBaseDelay, 50e6)
-	c.now += time.Hour
-	c.update(false, 1, 0)
-	c.recordTurn()
-	c.recordQuorumDelay(testBaseDelay, 1000)
+	c.observeLoad(50e6, testBaseDelay, backlogWithoutLoss)
+	for range time.Hour / testRoundInterval {
+		c.observeLoad(1000, testBaseDelay, congestion{deliveryRatio: 1})
+		c.recordTurn()
+	}
 	requireNear(t, "the rate after an idle hour", c.getRate(), 100e6)
 	c.setLinkRate(30e6)
-	requireNear(t, "the rate on a slower link", c.getRate(), slowGain*30e6)
+	requireNear(t, "the rate on a slower link", c.getRate(), linkGain*30e6)
 }
 
-func TestLossAboveTheCalmOneLowersCapacity(t *testing.T) {
-	c := newCalmCapacity()
-	c.update(true, 1-2*toleratedLoss, 0)
-	c.recordQuorumDelay(testBaseDelay, 10e6)
-	requireNear(t, "the rate", c.getRate(), minGain*10e6)
+func TestEachSignOfCongestionLowersCapacityToItsFloor(t *testing.T) {
+	const load = 4e6
+	for name, test := range map[string]struct {
+		quorumDelay time.Duration
+		congestion
+		load, expected float64
+	}{
+		"loss":                     {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, 5e6, 0.9 * 5e6},
+		"loss at the calm load":    {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, testCalmLoad, calmHeadroom * testCalmLoad},
+		"a slow quorum alone":      {4 * testBaseDelay, backlogWithoutLoss, load, fastGain * testCalmLoad},
+		"a long wait for a worker": {testBaseDelay, congestion{deliveryRatio: 1, validationWait: 2 * time.Second}, testCalmLoad, minGain * testCalmLoad},
+	} {
+		c := newCalmCapacity()
+		c.observeLoad(test.load, test.quorumDelay, test.congestion)
+		requireNear(t, "the rate after "+name, c.getRate(), test.expected)
+	}
 }
 
-func TestSlowerPathIsMeasuredAgainAtTheCalmLoad(t *testing.T) {
-	const slowDelay = testBaseDelay + 2*queueTarget
-	c := newCalmCapacity()
-	for blockCount := 0; c.getBaseDelay() != slowDelay; blockCount++ {
-		c.recordQuorumDelay(slowDelay, c.getRate()/2)
-		if c.recordTurn(); c.getRate() < testCalmLoad || blockCount > recentBlockCount {
-			t.Fatalf("after %d blocks the rate is %.0f and the base delay %v", blockCount, c.getRate(), c.getBaseDelay())
+func TestSlowerAndLossierPathIsMeasuredAgainAtTheCalmLoad(t *testing.T) {
+	const slowDelay, deliveryRatio = testBaseDelay + 2*queueTarget, 0.8
+	c, lossy := newCalmCapacity(), congestion{hasBacklog: true, deliveryRatio: deliveryRatio}
+	for turnCount := 0; c.getBaseDelay() != slowDelay || c.getCalmDeliveryRatio() != deliveryRatio; turnCount++ {
+		c.observeLoad(c.getRate()/2, slowDelay, lossy)
+		if c.recordTurn(); c.getRate() < testCalmLoad || turnCount > recentBlockCount {
+			t.Fatalf("after %d turns the rate is %.0f and the base delay %v", turnCount, c.getRate(), c.getBaseDelay())
 		}
 	}
-	c.recordQuorumDelay(slowDelay, c.getRate())
+	for range congestionMemory / testRoundInterval {
+		c.observeLoad(deliveryRatio*c.getRate(), slowDelay, lossy)
+	}
 	if c.getRate() <= c.getFloor() {
 		t.Errorf("the rate stays at %.0f with the new base delay", c.getRate())
 	}
@@ -75,26 +99,6 @@ func TestMinorityOfFalseReportsDoesNotMoveTheBaseDelay(t *testing.T) {
 		}
 		if c.getBaseDelay() != testBaseDelay {
 			t.Errorf("reports of %v gave a base delay of %v, expected %v", falseDelay, c.getBaseDelay(), testBaseDelay)
-		}
-	}
-}
-
-func TestWaitForAWorkerBoundsTheCapacityOnlyInADrain(t *testing.T) {
-	const validatedRate = 2e6
-	for name, test := range map[string]struct {
-		prepare  func(*Core)
-		expected float64
-	}{
-		"a flood":        {func(*Core) {}, initialCapacity},
-		"a halt":         {func(c *Core) { c.chain.drainEnd = never }, validatedRate / 2},
-		"an own backlog": {func(c *Core) { c.queue.pushSubmission(newTestTransaction(1, 0, minCapacity)) }, validatedRate / 2},
-	} {
-		c := newTestCore(8, 2)
-		test.prepare(c)
-		c.validation.push(c.now-c.capacity.getTargetDelay()-queueTarget, new(ValidateBatch), c.findPeer(2), 1, maxBatchBytes)
-		c.capacity.recordValidation(int(validatedRate * meterTimeConstant.Seconds()))
-		if c.maintainParts(); c.capacity.getRate() != test.expected {
-			t.Errorf("with %s the capacity is %.0f, expected %.0f", name, c.capacity.getRate(), test.expected)
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 
 	// Another validator's broadcast shows at most the loss that faulty relays can cause, because its sender can feign any.
 	minDeliveryRatio, minForeignDeliveryRatio = 0.4, 2.0 / 3
+	// During a backlog, parity assumes that at least minBacklogDelivery of the calm delivery ratio arrives.
+	minBacklogDelivery = 0.85
 )
 
 // arrivals records when the first-attempt shards of one broadcast came, also after its completion.
@@ -63,11 +65,11 @@ func (a *assembly) recordArrival(now time.Duration, message *ShardMessage) bool 
 type conditions struct {
 	// spread is the time from a broadcast's first to its last shard, and jitter the interquartile range.
 	spread, jitter time.Duration
-	// deliveryRatio is the fraction of shards that arrive without repair.
-	deliveryRatio float64
+	// deliveryRatio is the fraction of shards that arrive without repair, and ownDeliveryRatio that of this validator's broadcasts.
+	deliveryRatio, ownDeliveryRatio float64
 }
 
-var initialConditions = conditions{spread: initialSpread, jitter: (lowJitter + highJitter) / 2, deliveryRatio: 1}
+var initialConditions = conditions{spread: initialSpread, jitter: (lowJitter + highJitter) / 2, deliveryRatio: 1, ownDeliveryRatio: 1}
 
 // recordArrivals samples a broadcast whose first-attempt shards have had time to arrive. A sample weighs by
 // its shard count, because a few shards say little.
@@ -76,6 +78,8 @@ func (c *conditions) recordArrivals(a *assembly) {
 	ratio := float64(a.arrivalCount) / float64(a.ShardCount)
 	if a.outbound == nil {
 		ratio = max(ratio, minForeignDeliveryRatio)
+	} else {
+		c.ownDeliveryRatio += min(float64(a.ShardCount)/128, 0.5) * (ratio - c.ownDeliveryRatio)
 	}
 	c.deliveryRatio += weight * (ratio - c.deliveryRatio)
 	if 4*a.arrivalCount > 3*a.ShardCount {

@@ -139,29 +139,22 @@ func (c *Core) getMaintenanceTime() time.Duration {
 func (c *Core) maintainParts() {
 	c.maintenanceTime = c.now
 	c.shares.removeIdleSenders()
-	if c.chain.isBlockOverdue(c.now) {
-		c.capacity.restartAtFloor()
-	}
+	conditions := &c.reception.conditions
 	if c.isHalted() {
 		// The latest loss may be that of a partition, and would slow the drain after it.
-		c.reception.conditions.deliveryRatio = c.capacity.getCalmDeliveryRatio()
+		conditions.deliveryRatio, conditions.ownDeliveryRatio = c.capacity.getCalmDeliveryRatio(), c.capacity.getCalmDeliveryRatio()
 	}
-	c.capacity.update(c.shares.hasAnyBacklog(), c.reception.conditions.deliveryRatio, c.computeValidationWait())
+	c.capacity.updateRate(congestion{
+		hasBacklog: c.shares.hasAnyBacklog(), validationWait: c.now - min(c.validation.getOldestTime(), c.now),
+		// This validator's own broadcasts avoid the relays that are silent here, and no batcher can feign their loss.
+		deliveryRatio: max(conditions.deliveryRatio, conditions.ownDeliveryRatio),
+	})
 	c.reception.maintain()
 	c.pulls.maintain()
 	c.subscriptions.maintain()
 	c.maintainBatches()
 	c.startSweep()
 	c.maintainSending()
-}
-
-// computeValidationWait returns that of the oldest received batch while a halt drains, or while this validator has over a
-// second of the calm load to send. Otherwise a flood may be the cause, and slowing down would only leave it more room.
-func (c *Core) computeValidationWait() time.Duration {
-	if !c.chain.isRecovering(c.now) && float64(c.countUnsentBytes()) < c.capacity.getFloor() {
-		return 0
-	}
-	return c.now - min(c.validation.getOldestTime(), c.now)
 }
 
 func (c *Core) countUnsentBytes() int { return c.queue.getByteCount() + c.deferred.getByteCount() }

@@ -40,5 +40,5 @@ func TestRoundsOfASlowQuorumStopBeingLate(t *testing.T) {
 func TestCapacityRestartsAtTheFloorAfterALateRound(t *testing.T) {
 	c := newTestCore(8, 2)
 	c.runMaintenance(10*time.Second, true, nil)
-	requireNear(t, "the capacity", c.capacity.getRate(), minSurgeLoad)
+	requireNear(t, "the capacity", c.capacity.getRate(), minResumeRate)
 }

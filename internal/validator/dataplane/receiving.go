@@ -34,7 +34,6 @@ func (c *Core) handleValidatedBatch(event BatchValidated) {
 		}
 		c.reception.finishAssembly(a, stateComplete)
 		c.counters.DecodedBatches++
-		c.capacity.recordValidation(a.countShardBytes())
 		c.insertBatch(event.Batch, a.sender, event.HasNewTransfer, listableTime)
 		c.store.find(event.Batch.Hash).broadcastID = a.ID
 		c.acknowledger.recordBatch(a.sender, a.HashPrefix, a.report.RequestsAcknowledgment)

@@ -83,7 +83,7 @@ func (c *Core) maintainSending() {
 	}
 	if c.chain.isBlockOverdue(c.now) {
 		// All senders resume with the next block, so each waits for a random part of its first batch's time.
-		c.window.postponeSending(c.shares.phase * float64(c.computeBacklogBatchBytes()))
+		c.window.postponeSending(c.shares.phase * min(float64(c.computeBacklogBatchBytes()), c.window.getRate()*maxBacklogInterval.Seconds()))
 	}
 	c.queue.updateLimit(c.window.getRate(), c.isHalted())
 }
@@ -144,16 +144,25 @@ func (c *Core) startBuild(transactions []QueuedTransaction, byteCount int) {
 	c.nextSequence = max(c.nextSequence+1, c.getClockSequence())
 	job := &BuildBatch{
 		Transactions: transactions, Header: erasure.Header{ID: erasure.ID{Batcher: c.self.id, Sequence: c.nextSequence}},
-		Parity: c.reception.conditions.computeParity(report.HasBacklog || c.shares.hasAnyBacklog() || c.contention.IsContended()), hasBacklog: report.HasBacklog, byteCount: byteCount,
+		Parity: c.computeParity(report.HasBacklog), hasBacklog: report.HasBacklog, byteCount: byteCount,
 	}
 	shape := erasure.Header{Length: byteCount, ShardCount: job.Parity.CountShards(byteCount)}
 	shardBytes := shape.ShardCount * shape.ComputeEncodedBytes()
 	job.flight, report.RequestsAcknowledgment = c.window.openFlight(job, computeCharge(shardBytes))
 	copy(job.Header.Metadata[:], codec.Encode(&report))
 	c.shares.recordBroadcast(c.self, shardBytes, report)
-	c.capacity.recordValidation(shardBytes)
 	c.emit(job)
 	c.routeQueue()
+}
+
+// computeParity covers only a part of the loss of a backlog, because a full link would lose the parity too.
+func (c *Core) computeParity(hasOwnBacklog bool) Parity {
+	hasBacklog := hasOwnBacklog || c.shares.hasAnyBacklog()
+	parity := c.reception.conditions.computeParity(hasBacklog || c.contention.IsContended())
+	if hasBacklog {
+		parity.DeliveryRatio = max(parity.DeliveryRatio, minBacklogDelivery*c.capacity.getCalmDeliveryRatio())
+	}
+	return parity
 }
 
 func (c *Core) handleBuiltBatch(event BatchBuilt) {

@@ -53,7 +53,7 @@ func TestOwnBatchIsListedOnTrustOnlyWithoutASurge(t *testing.T) {
 	for _, isSurging := range []bool{false, true} {
 		c := newTestCore(8, 2)
 		if isSurging {
-			c.capacity.recordShard(initialCapacity)
+			c.capacity.recordShard(2 * minSurgeLoad)
 		}
 		job := &BuildBatch{byteCount: 1}
 		job.flight, _ = c.window.openFlight(job, minBatchCharge)
@@ -106,5 +106,13 @@ func TestBatcherTakesABoundedRateOfEachValidatorsForwards(t *testing.T) {
 	requireNear(t, "the accepted part of its sibling's forwards", sendForwards(3, 100), 100*500)
 	if c.limits.penalizeForwards(c.findPeer(3), errInvalidForward); sendForwards(3, 1) > 0 {
 		t.Error("a forward was accepted after an invalid one")
+	}
+}
+
+func TestParityOfABacklogCoversOnlyAPartOfTheLoss(t *testing.T) {
+	c := newTestCore(8, 2)
+	c.reception.conditions.deliveryRatio = 0.6
+	if calm, backlog := c.computeParity(false), c.computeParity(true); calm.DeliveryRatio != 0.6 || backlog.DeliveryRatio != minBacklogDelivery {
+		t.Errorf("parity assumes %v without a backlog and %v with one, expected 0.6 and %v", calm.DeliveryRatio, backlog.DeliveryRatio, minBacklogDelivery)
 	}
 }

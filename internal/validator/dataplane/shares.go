@@ -12,6 +12,9 @@ import (
 const (
 	// batcherWeight is added to a batcher's weight, because it carries the transactions of many firms.
 	batcherWeight = 0.5
+	// The weights of the senders that resume after a halt add up to about resumedWeight before they see each other: two
+	// for each firm, and the batchers.
+	resumedWeight = 2 + batcherWeight
 	// A validator counts as a sender, and its backlog as stated, for activityLifetime after its latest broadcast.
 	activityLifetime = 2 * time.Second
 	// minBatchCharge is the least that a batch counts, so that the limits on bytes also bound batch counts.
@@ -200,6 +203,9 @@ func (s *shares) computeOwnRate(capacity float64, baseDelay time.Duration, carri
 	rate := remaining * ownWeight / totalWeight
 	if s.now-s.ownBacklogTime > activityLifetime || s.now-s.ownBacklogStart < baseDelay {
 		rate = min(rate, ownWeight*capacity+s.getRate(s.self))
+		if s.chain.isRecovering(s.now) {
+			rate = min(rate, ownWeight*capacity/resumedWeight)
+		}
 	}
 	return rate
 }

@@ -64,3 +64,12 @@ func TestEachTransactionHasOneOwnerAmongItsFirmsSenders(t *testing.T) {
 		}
 	}
 }
+
+func TestSendersThatResumeTogetherStayWithinTheCapacity(t *testing.T) {
+	const firmCount, gatewayCount = 10, 2
+	s := newShares(newTestEnvironment(firmCount*gatewayCount, gatewayCount))
+	s.now += time.Minute
+	s.applyTestBlock(1)
+	total := (firmCount*gatewayCount-1)*s.computeOwnRate(testCapacity, time.Second, false) + s.computeOwnRate(testCapacity, time.Second, true)
+	requireNear(t, "the sum of the first rates", total, testCapacity)
+}

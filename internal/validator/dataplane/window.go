@@ -31,7 +31,6 @@ type flight struct {
 	// or the repair after dead relays.
 	isSample      bool
 	acknowledgers stakeSet
-	peakLoad      float64
 }
 
 // window bounds the bytes that this validator has broadcast, and that neither a quorum of stake has acknowledged
@@ -152,7 +151,7 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (lost
 		f.acknowledgers.add(sender)
 		if w.isQuorum(f.acknowledgers.stake) {
 			if f.isSample {
-				w.capacity.recordQuorumDelay(max(w.now-f.sendTime, time.Millisecond), f.peakLoad)
+				w.capacity.recordQuorumDelay(max(w.now-f.sendTime, time.Millisecond))
 			}
 			w.releaseFlight(f)
 		}
@@ -167,7 +166,7 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (lost
 		// The others probably have as long a queue of batches as this validator.
 		if w.now-f.sendTime > w.stretchTimeout(lossTimeout)+w.capacity.validationWait && w.now-f.probeTime > w.stretchTimeout(w.capacity.getBaseDelay()) {
 			if f.isSample {
-				w.capacity.recordQuorumDelay(w.now-f.sendTime, f.peakLoad)
+				w.capacity.recordQuorumDelay(w.now - f.sendTime)
 			}
 			w.releaseFlight(f)
 			lost = append(lost, f.job)
@@ -181,10 +180,6 @@ func (w *window) maintain(firmSenderCount int) (hasProbed bool) {
 	timeout := w.computeTimeout()
 	if start := max(w.findOldestRequest(), w.quorumTime); w.now-start > timeout {
 		w.silenceStart = min(w.silenceStart, start)
-	}
-	load := w.capacity.getLoad()
-	for _, f := range w.flights {
-		f.peakLoad = max(f.peakLoad, load)
 	}
 	if w.now < w.nextProbeTime {
 		return false

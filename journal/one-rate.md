@@ -1,0 +1,29 @@
+# One rate, from a validator's own reception
+
+**Problem.** Only a sender's own quorum delay moved the capacity, so a small sender moved it rarely, and a cap by the workers' rate covered that in two situations. It started at 11 MB/s, and
+restarted at no less than 5.5 MB/s. On shared links of 3.2 MB/s the senders offered 4.9 MB/s after a heal, a quarter of the shards were lost, and parity rose to cover them.
+Under relays that serve half of the validators, repairs delayed the quorum at any load, and the capacity fell below the load.
+
+**Rule.** At each maintenance the capacity is the load times a gain, which falls with the highest of three signals: loss, the wait for a worker, and the quorum delay. [The manual](../docs/data-plane.md#rate-and-window) has the values.
+
+All figures are from the simulator with the real consensus and pacer. The first column is `-study small-uplinks`, one figure for each seed. The others are one run each: 8 validators on 1 Gbit/s after a halt of 20 s;
+8 on 100 Mbit/s at 32,000 transfers/s; and 6 at a step from 4,000 to 25,000/s.
+
+| Variant, each with those above it | Drain on shared links, s | Longest gap, s | Drain on fast links | Goodput | p99 at the step |
+| --- | --- | --- | --- | --- | --- |
+| Before | 32, 37, 39, 46 | 2.9 to 5.1 | 10.4 s | 17,100/s | 2.82 s |
+| The three signals; a restart at the calm load; first shares divided by 2.5; parity for at most 15% more loss (measured together) | 26, 28, 35 | 2.1 to 2.7 | 12.5 s | 17,100/s | 2.87 s |
+| Stay under the congested load for 8 s; a gain of up to 1.4 instead of 1.3 | 22, 24, 34 | 2.2 to 2.6 | 14.5 s | 16,700/s | 2.87 s |
+| A floor of 1.2 times the calm load instead of 1.5; a quadratic approach | 24, 24, 24, 28 | 2.1 to 2.4 | 14.3 s | 16,800/s | 2.87 s |
+| Decrease from the peak load (not kept) | 24, 24, 24, 28 | 2.2 to 2.9 | 14.3 s | 16,400/s | 2.87 s |
+| **A far higher load ends the 8 s**; on a later base, so the seeds differ | 24, 25, 26, 37 | 2.2 to 2.6 | 12.4 s | 16,200/s | 2.90 s |
+
+**The cost** is 2 s on fast links, where the rate grows by 1.4 for each round trip from the calm load. A remembered or configured nominal rate would avoid that. It was not built: a first halt
+has nothing to remember, and the pacer's rate was 11.5 MB/s where a validator's part of the shared link was 3.2.
+
+**The quorum delay stays a signal,** because a sender's own reception does not show slower workers elsewhere. But alone it cannot take the rate near the calm load, and the loss must show in the sender's own broadcasts,
+which avoid silent relays. Of five seeds with selective shards that added 4.6 to 12.5 s to a firm's p99, four then stayed within 4 s.
+
+**Wrong guess.** The slow drain on fast links looked like a decrease that compounds while its signal lags. A trace showed one sample of 7% loss at one sender, which then stayed under that load for 8 s while the others doubled it.
+
+Repairs do not count in the load. They would raise the rate, and subtracting them again changes nothing at a gain of 1.
