@@ -1,21 +1,22 @@
-# A revoked access key reads the state of a validator that lost its disk (partly open)
+# A revoked access key read the state of a validator that lost its disk
 
-Script: `api-revoked-key-reads-while-catching-up`. A model tester found it.
+**Symptom.** Until a validator with an empty or restored disk had applied a key's revocation again, that key read `/v1/diagnosis`, `/v1/versions`, `/v1/evidence`
+and `/metrics` over TLS. No route with payments answered. A model tester found it.
 
-**Symptom.** Until a validator with an empty or restored disk had applied a key's revocation again, that key read `/v1/diagnosis`, `/v1/versions` and `/v1/evidence`
-over TLS, and `/metrics` if it was of the validator's firm. No route with payments answered.
+**Cause.** Those routes are exempt from the read fence, because they explain why a validator does not catch up. Its only registry is the old one, and it has no certified
+fact about a key before it has the state: a header commits to no single key.
 
-**Cause.** Those routes are exempt from the read fence, because they explain why a validator does not catch up. The only registry that it has is the old one.
+| Option | Result |
+| --- | --- |
+| Only the listener without TLS (816c09e) | Undone. A validator that restarts during a halt is catching up for the whole halt, so its firm lost the diagnosis and all remote metrics when it needed them most |
+| Only access keys of the validator's own firm (78705e4) | A revoked key of that firm still read them, and one registered since genesis did not |
+| Withhold fields | The reachability of peers is both what the key should not see and what the firm needs |
+| `monitoring_keys` in the configuration | Chosen. It does not age with the data directory |
 
-**Fix.** While the validator is catching up, they answer only the local listener and keys of its own firm. Every other key gets `catching_up`.
+**The rule.** Until the validator has caught up, `monitoring_keys` take the registry's place on those four routes, and in the stand-in server of a checkpoint sync, which had the same fault.
+Afterwards they mean nothing. So a firm can list the access key that its monitoring already uses, and a revocation still ends that key's access to every validator that has caught up.
+They have their own request limits, so callers without a credential cannot starve them.
 
-**Cost.** Other firms cannot diagnose a validator that is catching up. One that does not yet know its own registration answers only locally.
+**Cost.** A firm that monitors over TLS must list its key, and remove a stolen one from the list.
 
-**What stays open.** A revoked key of the validator's own firm still reads the four routes until the validator has applied the revocation. That firm chooses when to wipe or restore the disk.
-The validator has no certified fact about a key before it has the state: a header commits to no single key, and the key directory has no access key. So it must either accept such a key, or end the firm's
-remote monitoring for the whole sync, for which `/metrics` is promised. Withholding fields does not help, because the reachability of peers is both what the key should not see and what the firm needs.
-
-**Tried and undone.** Commit 816c09e answered those routes only on the listener without TLS. A model tester then showed `api-own-firm-loses-diagnosis-over-tls`: a validator that restarts during a halt
-is catching up for the whole halt, so its firm lost the diagnosis and all remote metrics when it needed them most. That takes only an ordinary fault, while the old bug takes a stolen key and shows no payment.
-
-**Tests.** `TestOnlyItsOwnFirmMonitorsAValidatorThatIsCatchingUp`. `TestKeyOfAnUnconfirmedRegistryReadsNothing` is expected to fail.
+**Tests.** `TestKeyOfAnUnconfirmedRegistryReadsNothing`, `TestMonitoringKeyOnlyMonitorsAValidatorThatIsCatchingUp`.

@@ -26,7 +26,8 @@ changes, equivocators, releases, and resources that are running out. If the ledg
 why. Details need operator access or an access key.
 
 With several validators, the first that is current answers, or else the one with the latest block. If all
-are catching up, the details are shown without a height.
+are catching up, the details are shown without a height, and need operator access or a key in the
+validator's monitoring_keys.
 
 Exit status: 0 if the ledger advances; 1 if it does not, or no validator shows its head; 3 if the
 validator holds proof of a fork.`,

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
@@ -14,15 +15,17 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// caller is the authenticated origin of a request. If neither flag is set, it is the public.
+// caller is the authenticated origin of a request. If no flag is set, it is the public.
 type caller struct {
 	isOperator bool
 	isMember   bool
-	firm       protocol.FirmID // of a member
-	limits     *callerLimits
+	// isMonitor is set only on a monitoring route, while the validator is catching up.
+	isMonitor bool
+	firm      protocol.FirmID // of a member
+	limits    *callerLimits
 }
 
-func (c *caller) isPublic() bool { return !c.isOperator && !c.isMember }
+func (c *caller) isPublic() bool { return !c.isOperator && !c.isMember && !c.isMonitor }
 
 func (c *caller) mayAccess(firm protocol.FirmID) bool {
 	return c.isOperator || (c.isMember && c.firm == firm)
@@ -48,15 +51,41 @@ func (s *Server) identifyCaller(origin *connection) caller {
 	return caller{limits: s.limits.getHostLimits(origin.address)}
 }
 
-// findAccessFirm returns the firm whose access key is that of the client's certificate.
-func findAccessFirm(socket *tls.Conn, registry *ledger.Registry) (_ protocol.FirmID, isMember bool) {
+// identifyRouteCaller is identifyCaller, but accepts a monitoring key while the registry may be of any age.
+func (s *Server) identifyRouteCaller(route *route, c *call) caller {
+	if route.isMonitoring() && c.isCatchingUp() && hasMonitoringKey(c.connection, s.monitoringKeys) {
+		return caller{isMonitor: true, limits: &s.limits.monitor}
+	}
+	return s.identifyCaller(c.connection)
+}
+
+// findClientKey returns the Ed25519 key of the client's certificate.
+func findClientKey(socket *tls.Conn) (_ protocol.PublicKey, exists bool) {
 	if certificates := socket.ConnectionState().PeerCertificates; len(certificates) > 0 {
 		if key, isEd25519 := certificates[0].PublicKey.(ed25519.PublicKey); isEd25519 {
-			firm, role, isKnown := registry.FindKey(protocol.PublicKey(key))
-			return firm, isKnown && role == protocol.RoleAccess
+			return protocol.PublicKey(key), true
 		}
 	}
-	return 0, false
+	return protocol.PublicKey{}, false
+}
+
+// findAccessFirm returns the firm whose access key is that of the client's certificate.
+func findAccessFirm(socket *tls.Conn, registry *ledger.Registry) (_ protocol.FirmID, isMember bool) {
+	key, exists := findClientKey(socket)
+	if !exists {
+		return 0, false
+	}
+	firm, role, isKnown := registry.FindKey(key)
+	return firm, isKnown && role == protocol.RoleAccess
+}
+
+// hasMonitoringKey reports whether origin has a client certificate with one of monitoringKeys.
+func hasMonitoringKey(origin *connection, monitoringKeys []protocol.PublicKey) bool {
+	if origin.tls == nil {
+		return false
+	}
+	key, exists := findClientKey(origin.tls)
+	return exists && slices.Contains(monitoringKeys, key)
 }
 
 // ListDefaultOperators returns the IDs of the users that can read the data directory anyway.
@@ -78,7 +107,7 @@ func (c *call) checkCredential(route *route) error {
 
 // isValidatorOwner reports whether the caller is a local user, or the firm that runs this validator.
 func (s *Server) isValidatorOwner(c *call) bool {
-	if c.connection.tls == nil {
+	if c.connection.tls == nil || c.isMonitor {
 		return true
 	}
 	self, validators := s.readDiagnosis().Validator, s.ledger.Head().Registry.Validators
@@ -111,7 +140,7 @@ func (s *Server) authenticateCaller(route *route, c *call) error {
 		if err := s.waitForHeight(c, c.minHeight); err != nil {
 			return err
 		}
-		if current := s.identifyCaller(c.connection); current.isMember != c.isMember {
+		if current := s.identifyRouteCaller(route, c); current.isMember != c.isMember {
 			c.caller = current
 		}
 	}

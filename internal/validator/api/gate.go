@@ -18,7 +18,7 @@ const (
 func (s *Server) updateGate(c *call) {
 	c.gateErr, c.staleMillis = nil, 0
 	if !s.backend.MayShowHead() {
-		c.gateErr = newProblem(wire.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details")
+		c.gateErr = newProblem(wire.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details, for its operator and its monitoring_keys")
 		return
 	}
 	freshness := s.backend.GetFreshness()
@@ -36,13 +36,17 @@ func (s *Server) checkGate(route *route, c *call) error {
 	// A registry that is behind may hold a revoked access key, or lack a new one.
 	needsRegistry := !route.isPublic && c.connection.tls != nil
 	switch {
-	case c.gateErr == nil || route.gate != gateAlways && !needsRegistry:
+	case c.gateErr == nil || c.isMonitor || route.gate != gateAlways && !needsRegistry:
 		return nil
-	case route.gate != gateNever || c.isPublic():
-		return c.gateErr
-	case wire.GetCode(c.gateErr) == wire.CodeCatchingUp && !s.isValidatorOwner(c):
-		// The registry may be of any age. Only the firm that must monitor the sync is trusted with that.
-		return c.gateErr
+	case route.isMonitoring() && c.isMember && !c.isCatchingUp():
+		// The validator has been current since its start, and these routes explain why it no longer is.
+		return nil
 	}
-	return nil
+	return c.gateErr
 }
+
+// isCatchingUp follows updateGate.
+func (c *call) isCatchingUp() bool { return wire.GetCode(c.gateErr) == wire.CodeCatchingUp }
+
+// isMonitoring reports whether r describes the validator itself, and needs a credential.
+func (r *route) isMonitoring() bool { return r.gate == gateNever && !r.isPublic }

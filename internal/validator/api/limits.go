@@ -84,7 +84,7 @@ func (q *quota) isUnused() bool {
 	return q.used == 0
 }
 
-// callerLimits are the limits of one firm, of the operator, or of one public host. The rates are separate,
+// callerLimits are the limits of one firm, of the operator, of all monitoring keys, or of one public host. The rates are separate,
 // so that a long statement blocks neither the firm's lookups nor its payments.
 type callerLimits struct {
 	reads, transfers *rate.Limiter
@@ -104,7 +104,7 @@ type callerLimits struct {
 
 type limitTable struct {
 	firmRate                       int
-	public, operator               callerLimits
+	public, operator, monitor      callerLimits
 	sharedBodyBytes, sharedWaiters quota
 
 	mutex sync.Mutex
@@ -160,6 +160,11 @@ func newLimitTable(firmRate int) *limitTable {
 			reads: newLimiter(publicRate), records: newLimiter(publicRate),
 			requests: quota{limit: maxPublicRequests},
 			streams:  quota{limit: maxPublicStreams},
+		},
+		monitor: callerLimits{
+			reads: newLimiter(hostRate), records: newLimiter(hostRate),
+			requests: quota{limit: maxHostRequests},
+			streams:  quota{limit: maxHostStreams},
 		},
 		operator: callerLimits{
 			reads: unlimited, transfers: unlimited, records: unlimited,

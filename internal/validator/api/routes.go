@@ -151,7 +151,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	parameterErr := c.parseQuery(route.listParameters())
 	s.updateGate(c)
 	c.showsHead = route.gate == gateAlways
-	c.caller = s.identifyCaller(c.connection)
+	c.caller = s.identifyRouteCaller(route, c)
 	requests, err := s.admitRequest(route, c)
 	if err != nil {
 		return err

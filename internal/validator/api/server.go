@@ -46,6 +46,8 @@ type Config struct {
 	FirmRate int
 	// OperatorUserIDs are the local users with operator access on a listener without TLS. The default is root and this process's user.
 	OperatorUserIDs []int
+	// MonitoringKeys read the diagnosis, versions, evidence and metrics over TLS until the validator has caught up. No access key does.
+	MonitoringKeys []protocol.PublicKey
 	// WallClock defaults to time.Now.
 	WallClock func() time.Time
 }
@@ -60,6 +62,8 @@ type Server struct {
 	logger      *slog.Logger
 	mux         *http.ServeMux
 	wallClock   func() time.Time
+
+	monitoringKeys []protocol.PublicKey
 
 	metricsHandler http.Handler
 	rejections     *prometheus.CounterVec
@@ -102,6 +106,7 @@ func New(config Config) (*Server, error) {
 		historyWorkers: newWorkerPool(historyQueueTimeout),
 
 		maxOpeningBalances: defaultMaxOpeningBalances,
+		monitoringKeys:     config.MonitoringKeys,
 	}
 	config.Ledger.HandleSlowArchiveReads(s.historyWorkers.addWorker)
 	if s.wallClock == nil {

@@ -19,9 +19,10 @@ import (
 type Unavailable struct {
 	GetDetail func() string
 	Metrics   http.Handler
-	// Over TLS, Metrics needs an access key of the firm of Validator in Registry. Validator is nil for an observer.
-	Registry  *ledger.Registry
-	Validator *protocol.Validator
+	// Over TLS, Metrics needs one of MonitoringKeys.
+	MonitoringKeys []protocol.PublicKey
+	// Registry only selects the limits of a connection.
+	Registry *ledger.Registry
 }
 
 func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
@@ -29,11 +30,7 @@ func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
 	if (&call{request: request, connection: origin}).checkOrigin(&route{path: metricsPath}) != nil {
 		return false
 	}
-	if origin.tls == nil {
-		return true
-	}
-	firm, isMember := findAccessFirm(origin.tls, u.Registry)
-	return isMember && u.Validator != nil && firm == u.Validator.Firm
+	return origin.tls == nil || hasMonitoringKey(origin, u.MonitoringKeys)
 }
 
 // Serve answers /healthz and /metrics until ctx ends, and gives every other request the code unavailable with the result

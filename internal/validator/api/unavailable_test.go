@@ -19,7 +19,7 @@ func TestOnlyTheOwnerReadsMetricsWithoutALedger(t *testing.T) {
 	f.tlsURL = "https://" + secure.Addr().String()
 	unavailable := &Unavailable{
 		GetDetail: func() string { return "loading" }, Metrics: promhttp.Handler(),
-		Registry: f.ledger.Head().Registry, Validator: &protocol.Validator{Firm: 1},
+		Registry: f.ledger.Head().Registry, MonitoringKeys: []protocol.PublicKey{require.Value(protocol.GetSignerKey(f.secrets.Firms[1].Access))},
 	}
 	var server sync.WaitGroup
 	defer server.Wait()

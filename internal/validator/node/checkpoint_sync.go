@@ -156,7 +156,7 @@ func (n *node) serveUnavailable(ctx context.Context, download *checkpointDownloa
 	ctx, cancel := context.WithCancel(ctx)
 	registry, current := prometheus.NewRegistry(), n.membership.Load()
 	registry.MustRegister(unavailableCollector{stateCollector{n}, download})
-	unavailable := &api.Unavailable{GetDetail: getDetail, Metrics: n.metrics.newHandler(registry), Registry: current.registry, Validator: current.validator}
+	unavailable := &api.Unavailable{GetDetail: getDetail, Metrics: n.metrics.newHandler(registry), MonitoringKeys: n.config.MonitoringKeys, Registry: current.registry}
 	server.Go(func() { unavailable.Serve(ctx, listeners...) })
 	server.Go(func() { _ = n.metrics.resources.run(ctx) }) // It cannot fail.
 	return func() {

@@ -52,6 +52,8 @@ type Config struct {
 	OperatorAddress string `json:"operator_address,omitempty"`
 	// OperatorUsers are names or IDs of local users with operator access, besides root and the validator's own.
 	OperatorUsers []string `json:"operator_users,omitempty"`
+	// MonitoringKeys is api.Config.MonitoringKeys.
+	MonitoringKeys []protocol.PublicKey `json:"monitoring_keys,omitempty"`
 	// Archive, unless nil, takes the old blocks, which then leave the data directory.
 	Archive *archive.Config `json:"archive,omitempty"`
 	// BootstrapPeers are contacted in addition to the registry's validators. A validator with an empty

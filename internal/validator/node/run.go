@@ -295,6 +295,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 		Logger:     n.logger,
 
 		OperatorUserIDs: operatorUserIDs,
+		MonitoringKeys:  n.config.MonitoringKeys,
 	})
 	if err != nil {
 		return err
