@@ -1,26 +1,32 @@
 # A sibling on the other side of a fork replaced checked segments
 
-- **Found by** a model's reading, and reproduced with two ledgers in one process.
-- **How it showed.** A statement had 10 of its 34 movements and a wrong closing balance, from a foreign segment or summary. A history that no other firm had was lost, because each side replaced the other's segments.
-- **Cause.** Postings have no hash, and both sides' objects have the same names.
-- **Fix.** The last header of a segment is compared with the block table before every search of an upload, once for each salt, and before a summary scans it.
-  - A summary has the hash of its last block in a part that its table of contents omits, so 6024621 still accepts it. One without that part is never read, and is replaced.
-  - A foreign segment is copied to `forks/` and read back before it is replaced. The other side restores that copy, and needs no peer.
-  - A model tester saw two ways around that copy. A segment that seems damaged is now opened again, because the other side may have replaced it during the comparison. A foreign one whose copy fails with a read error stays.
-  - If the last header is damaged, earlier ones decide, at doubling distances. The repair of a damaged segment checks the stored one again before it writes its table of contents, and is abandoned if that is foreign.
-  - The fork procedure backs up each side's archive too.
-- **Tried first.** Emptying the summaries before their last segment was replaced. A foreign summary still passed if 6024621 replaced that segment, or during its own upload.
-- **Rejected.** Names with the hash. A validator that executes its archive again has no block table, so it cannot form them.
-- **What remains.** A sibling that runs 6024621 keeps no copy. While both sides run, they take turns with each name, and reads get `unavailable` meanwhile.
-- **Second fix.** Those checks only narrowed two cases: damage that hides the history, and a repair that the other side commits between the last check and the own commit.
-  - A damaged segment whose last header is not proved to be of this history is copied byte for byte, and read back. The copy is named by its SHA-256, so retries take no more space.
-  - Tried and undone: storing each replacement in `forks/` first, because it [stopped ordinary repairs](storage-concurrent-repairs-never-finish.md). Rejected: storing that copy after the commit, which a kill can omit.
-- **Open: `storage-forked-segment-replaced-without-copy`.** Three cases remain, each with a test that is expected to fail.
-  - Both sides repair one damaged segment, and the other commits between the last check and the own commit, or that check takes over 2 s. A directory has no compare-and-swap.
-  - Read errors hide the history, and prevent the copy. Keeping such a segment would stop archiving after every ordinary bad sector or lost volume.
-  - Both sides upload a missing segment at once, and the store does not create it atomically: an S3 service without conditional writes, or a directory between its check and its rename.
-    A copy of each first upload would close that, and double every archive.
-- **Cost.** Two more reads for the repair of a damaged segment, a few more if its last header is damaged, and up to 2 s if they stall. One more read for each comparison of an object, and for its first search. The build of a summary takes 16 more. After an upgrade each summary is built again, during the check of all segments that
-  follows it anyway. Until then a search reads the segments below it, so a statement over a long history is slow or `unavailable`.
-  If damage hides a segment's history, its repair in an archive reads it three more times and writes it once more, and leaves a copy until the operator deletes `forks/`. A missing object gets no copy.
-- **Tests.** `shared_archive_fork_test.go`, `shared_archive_damage_test.go`.
+**Problem.** Both sides' objects had the same names, and postings have no hash. With two ledgers in one process, a statement had 10 of its 34 movements and a wrong
+closing balance, and a history that no other firm had was lost. A model's reading found it.
+
+**Decision.** An object's name has the hash of its last block, and its key depends on its name. So no upload can replace other blocks, whatever the store's atomicity,
+and an object that opens needs no further proof of its history.
+
+| Tried before, with shared names | Result |
+| --- | --- |
+| Empty the summaries before their last segment is replaced | A foreign summary still passed during its own upload |
+| Compare the last header before each search, and copy a foreign or unidentifiable segment to `forks/` before its replacement (78705e4) | Three cases still lost a segment: read errors that hide its history, two repairs that commit at once, and two first uploads without a conditional write. A repair with a copy took 57 s instead of 13 s |
+| Store each replacement in `forks/` first | Siblings [aborted each other's repairs](storage-concurrent-repairs-never-finish.md) |
+
+Names with the hash were first rejected, because a validator that executes its archive again has no block table. That was a wrong guess: it can find them. Of these, only the last was built.
+
+| How a replay finds names | Assessment |
+| --- | --- |
+| A pointer object for each segment | One more upload, which can be lost or name the other side |
+| The parent of the segment's first block in the name | The segment that contains the fork still collides |
+| Walk back from the floor's hash, through each first header | Never ambiguous, but it needs an intact log record, and one missing segment hides all earlier ones |
+| List the segment's names, and take the one that continues the head | Chosen. The credentials already allow listing. It refuses to choose in the segment that contains a fork |
+
+**Earlier archives** are read in place, and never written, so nothing is uploaded again. The new name is tried first, because a repair must take precedence.
+The first read of an earlier object so takes two more requests, and the first search of a new one takes one fewer.
+A sibling that runs 78705e4 sees no new object and uploads its own, so segments that become due during a firm's rolling upgrade can be stored twice.
+
+The queue for summaries of 6024621, which lack their hash, is deleted too. Such a summary counts as damaged, and is built again once.
+
+**Wrong guess.** The directory syncs of `Directory.Sync` seemed to exist only for 6024621, which writes no markers. Without them, a power loss restored removed markers and temporary files.
+
+**Tests.** `shared_archive_fork_test.go`, `legacy_archive_test.go`.

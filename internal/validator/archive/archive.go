@@ -33,6 +33,8 @@ type Store interface {
 	Put(ctx context.Context, name string, content io.Reader, replaces bool) error
 	// ReadRange returns up to length bytes from offset on, or the last ones if offset is negative, or ErrMissing.
 	ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error)
+	// ListSuffixes returns the rest of each name that starts with prefix, which ends within the last component of a name.
+	ListSuffixes(ctx context.Context, prefix string) ([]string, error)
 	// Sync makes sure that an object that reads find is durable. It returns ErrDamaged if that takes another upload.
 	Sync(ctx context.Context, name string) error
 	// String names the location, without any secret.
@@ -47,6 +49,7 @@ const (
 	// A read may take readTimeout, plus its length at minReadBytesPerSecond.
 	readTimeout           = 3 * time.Second
 	minReadBytesPerSecond = 1 << 20
+	listTimeout           = 30 * time.Second
 	// After a timeout, reads fail at once for failurePause, so that they do not pile up. MaintenanceReads have their own backoff.
 	failurePause = 2 * time.Second
 )
@@ -117,52 +120,58 @@ func (a *Archive) readRange(ctx context.Context, name string, offset int64, leng
 }
 
 func (a *Archive) attemptRead(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	return a.callStore(ctx, readTimeout+time.Duration(length)*time.Second/minReadBytesPerSecond, func(ctx context.Context) ([]byte, error) {
+	return callStore(ctx, a, readTimeout+time.Duration(length)*time.Second/minReadBytesPerSecond, func(ctx context.Context) ([]byte, error) {
 		return a.store.ReadRange(ctx, path.Join(a.prefix, name), offset, length)
 	})
 }
 
 // callStore returns the result of call. timeout also holds for a store that ignores its context, such as a hung mount.
-func (a *Archive) callStore(parent context.Context, timeout time.Duration, call func(context.Context) ([]byte, error)) ([]byte, error) {
+func callStore[Value any](parent context.Context, a *Archive, timeout time.Duration, call func(context.Context) (Value, error)) (Value, error) {
+	var zero Value
 	class := GetReadClass(parent)
 	limiter := &a.limiters[class]
 	if last := limiter.lastTimeout.Load(); class != MaintenanceReads && last != nil && time.Since(*last) < failurePause {
-		return nil, errTimeout
+		return zero, errTimeout
 	}
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	type result struct {
-		data []byte
-		err  error
+		value Value
+		err   error
 	}
 	results := make(chan result, 1)
 	select {
 	case limiter.slots <- struct{}{}:
 		go func() {
-			data, err := call(ctx)
+			value, err := call(ctx)
 			<-limiter.slots
-			results <- result{data, err}
+			results <- result{value, err}
 		}()
 	case <-ctx.Done():
 	}
 	select {
 	case answer := <-results:
 		if ctx.Err() == nil {
-			return answer.data, answer.err
+			return answer.value, answer.err
 		}
 	case <-ctx.Done():
 	}
 	if parent.Err() != nil {
-		return nil, parent.Err()
+		return zero, parent.Err()
 	}
 	limiter.lastTimeout.Store(new(time.Now()))
-	return nil, errTimeout
+	return zero, errTimeout
 }
 
-// Sync is Store.Sync with a timeout.
-func (a *Archive) Sync(ctx context.Context, name string) error {
-	_, err := a.callStore(ctx, uploadStallTimeout, func(ctx context.Context) ([]byte, error) { return nil, a.store.Sync(ctx, path.Join(a.prefix, name)) })
-	return err
+// ListSuffixes is Store.ListSuffixes with a timeout.
+func (a *Archive) ListSuffixes(ctx context.Context, prefix string) ([]string, error) {
+	suffixes, err := callStore(ctx, a, listTimeout, func(ctx context.Context) ([]string, error) {
+		return a.store.ListSuffixes(ctx, path.Join(a.prefix, prefix))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list %s/%s*: %w", a, prefix, err)
+	}
+	return suffixes, nil
 }
 
 // RemoveLocal deletes an object of a Directory. A shared archive never loses an object this way.

@@ -2,7 +2,6 @@ package archive_test
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -196,14 +196,16 @@ func TestInvalidConfigNamesItsKey(t *testing.T) {
 	}
 }
 
-// The lengths surround a multiple of the 4 MiB that one request reads.
-func TestCopyDamagedKeepsEveryByte(t *testing.T) {
-	for _, byteCount := range []int{1, 4 << 20, 4<<20 + 1} {
-		objects, data := openArchive(t, archivetest.NewConfig(t), "a"), bytes.Repeat([]byte{7}, byteCount)
-		require.NoError(t, objects.PutBytes(t.Context(), objectName, data))
-		require.NoError(t, objects.CopyDamaged(t.Context(), objectName, "forks/"))
-		if actual := require.Value(objects.ReadBytes(t.Context(), fmt.Sprintf("forks/%x", sha256.Sum256(data)), 2*byteCount)); !bytes.Equal(actual, data) {
-			t.Errorf("the copy has %d bytes or other ones, expected the object's %d", len(actual), byteCount)
-		}
+func TestObjectNamesAreListedByPrefix(t *testing.T) {
+	objects := openArchive(t, archivetest.NewConfig(t), "a")
+	if suffixes := require.Value(objects.ListSuffixes(t.Context(), "segments/0/7-")); len(suffixes) > 0 {
+		t.Errorf("an empty archive has the suffixes %q, expected none", suffixes)
+	}
+	for _, name := range []string{"segments/0/7", "segments/0/7-a", "segments/0/7-b", "segments/0/70-c", "segments/1/7-d"} {
+		require.NoError(t, objects.Upload(t.Context(), name, false, func(archive.Sink) ([]byte, error) { return nil, nil }))
+	}
+	suffixes := require.Value(objects.ListSuffixes(t.Context(), "segments/0/7-"))
+	if slices.Sort(suffixes); !slices.Equal(suffixes, []string{"a", "b"}) {
+		t.Errorf("the suffixes are %q, expected a and b", suffixes)
 	}
 }

@@ -124,6 +124,21 @@ func (d *Directory) ReadRange(_ context.Context, name string, offset int64, leng
 	return data, nil
 }
 
+// ListSuffixes implements Store.
+func (d *Directory) ListSuffixes(_ context.Context, prefix string) (suffixes []string, _ error) {
+	directory, namePrefix := filepath.Split(prefix)
+	names, err := d.fileSystem.ListDirectory(filepath.Join(d.root, directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = d.fileSystem.ListDirectory(d.root)
+	}
+	for _, name := range names {
+		if suffix, hasPrefix := strings.CutPrefix(name, namePrefix); hasPrefix {
+			suffixes = append(suffixes, suffix)
+		}
+	}
+	return suffixes, err
+}
+
 // Remove deletes the object with name, if it exists.
 func (d *Directory) Remove(name string) error {
 	if err := d.fileSystem.Remove(filepath.Join(d.root, name)); !errors.Is(err, fs.ErrNotExist) {

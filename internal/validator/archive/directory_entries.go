@@ -113,6 +113,6 @@ func (d *Directory) Sync(ctx context.Context, name string) error {
 	} else if isUnsynced {
 		return fmt.Errorf("%w: the directory sync after the upload of %s failed or was interrupted", ErrDamaged, name)
 	}
-	// Commit 6024621 writes no markers.
+	// The sync of the root also keeps a power loss from restoring markers and temporary files.
 	return d.syncName(filepath.Join(d.root, name))
 }

@@ -60,7 +60,8 @@ func TestSyncOfAHungMountEnds(t *testing.T) {
 		require.NoError(t, disk.MakeDirectory("/archive"))
 		disk.SetHook(func(string, string) error { <-recovery; return nil })
 		startTime := time.Now()
-		if err := New(NewDirectory(disk, "/archive", "a"), Key{1}, protocol.Network{}).Sync(t.Context(), "object"); !errors.Is(err, errTimeout) {
+		object := &Object{archive: New(NewDirectory(disk, "/archive", "a"), Key{1}, protocol.Network{}), name: "object"}
+		if err := object.Sync(t.Context()); !errors.Is(err, errTimeout) {
 			t.Errorf("the error after %v is %v, expected errTimeout", time.Since(startTime), err)
 		}
 	})

@@ -78,7 +78,7 @@ func (a *Archive) Open(ctx context.Context, name string) (*Object, error) {
 	return a.OpenCopy(ctx, name, name)
 }
 
-// OpenCopy is Open for a result of Object.CopyTo. originalName is that of the upload, on which its key depends.
+// OpenCopy is Open for an object whose bytes were copied from originalName, on which its key depends.
 func (a *Archive) OpenCopy(ctx context.Context, name, originalName string) (*Object, error) {
 	tail, err := a.readRange(ctx, name, -1, tailBytes)
 	if err != nil {
@@ -108,8 +108,13 @@ func (a *Archive) OpenCopy(ctx context.Context, name, originalName string) (*Obj
 	return object, nil
 }
 
-// GetContentsOffset returns the end of the parts that precede the table of contents.
-func (o *Object) GetContentsOffset() uint64 { return o.contentsPart.Offset }
+// Sync is Store.Sync with a timeout.
+func (o *Object) Sync(ctx context.Context) error {
+	_, err := callStore(ctx, o.archive, uploadStallTimeout, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, o.archive.store.Sync(ctx, path.Join(o.archive.prefix, o.name))
+	})
+	return err
+}
 
 // NewDamageError returns an ErrDamaged that names the object.
 func (o *Object) NewDamageError(format string, arguments ...any) error {

@@ -166,6 +166,18 @@ func commitObject(replaces bool, send func(minio.PutObjectOptions) (minio.Upload
 // Sync implements Store. S3 shows only durable objects.
 func (*S3) Sync(context.Context, string) error { return nil }
 
+// ListSuffixes implements Store.
+func (s *S3) ListSuffixes(ctx context.Context, prefix string) (suffixes []string, _ error) {
+	keyPrefix := path.Join(s.prefix, prefix)
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: keyPrefix}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		suffixes = append(suffixes, strings.TrimPrefix(object.Key, keyPrefix))
+	}
+	return suffixes, ctx.Err()
+}
+
 // ReadRange implements Store.
 func (s *S3) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	var options minio.GetObjectOptions

@@ -258,7 +258,7 @@ type lossyStore struct {
 }
 
 func (s *lossyStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	if strings.HasSuffix(name, history.ObjectID{}.String()) && s.lossCount.Add(-1) >= 0 {
+	if strings.Contains(name, history.ObjectID{}.String()) && s.lossCount.Add(-1) >= 0 {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}

@@ -57,7 +57,6 @@ type Archiver struct {
 	isLocationChecked atomic.Bool
 	// suspected has the unchecked blocks that the archive had before it lost objects. Only RunHistory uses it.
 	suspected blocklog.HeightSet
-	unbound   unboundQueue
 
 	mutex                        sync.Mutex
 	requests                     []history.ObjectID
@@ -83,7 +82,6 @@ type HistoryStatus struct {
 func (a *Archiver) newHistory(objects *archive.Archive, requestRepair func(history.ObjectID)) *history.History {
 	return &history.History{Config: history.Config{
 		Archive: objects, Network: a.network, SegmentBlocks: a.segmentBlocks, ReadBlockRow: a.index.ReadBlockRow, RequestRepair: requestRepair,
-		ReportUnboundSummary: a.unbound.addSummary,
 	}}
 }
 
@@ -111,7 +109,6 @@ func (a *Archiver) OpenArchive(config *archive.Config) error {
 
 func (a *Archiver) useArchive(objects *archive.Archive, localBlocks uint64) {
 	a.history, a.localBlocks = a.newHistory(objects, a.requestRepair), localBlocks
-	a.history.IsShared = true
 }
 
 // listSegmentStores includes local while the archive may lack its segments.

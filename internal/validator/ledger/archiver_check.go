@@ -206,15 +206,12 @@ func (w *historyWorker) checkObject(ctx context.Context, id history.ObjectID, ha
 	isRequested := slices.Contains(w.requests, id)
 	w.mutex.Unlock()
 	hasLocalObject := w.localBlocks > 0 && w.local.CheckPresence(ctx, id) == nil
-	err := w.CheckPresence(ctx, id)
-	if err == nil {
-		err = w.Archive.Sync(ctx, id.String())
-	}
+	err := w.CheckDurability(ctx, id)
 	if archive.NeedsReplacement(err) || err == nil && (hasLocalObject || hasLoggedCopy || isRequested) {
 		err = w.rebuildObject(ctx, id)
 	}
 	if err == nil && hasLocalObject {
-		err = w.local.Archive.RemoveLocal(id.String())
+		err = w.local.RemoveLocal(id)
 	}
 	return err
 }

@@ -14,18 +14,8 @@ import (
 func (w *historyWorker) ensureObject(ctx context.Context, id history.ObjectID, source history.Source) error {
 	uploadCause, err := w.Ensure(ctx, id, source, w.peers.VerifyCertificate)
 	child, isChildError := errors.AsType[*history.ChildError](err)
-	hasUnboundChild := isChildError && errors.Is(child.Cause, history.ErrUnboundSummary)
-	if hasUnboundChild {
-		w.unbound.addSummary(child.Child)
-	} else if isChildError && archive.NeedsReplacement(child.Cause) {
+	if isChildError && archive.NeedsReplacement(child.Cause) {
 		w.requestRepair(child.Child)
-	}
-	if err != nil && id.Level > 0 && (!isChildError || hasUnboundChild) {
-		// Searches do not need a summary of commit 6024621, and a validator with read-only access cannot replace it.
-		if presenceErr := w.CheckPresence(ctx, id); errors.Is(presenceErr, history.ErrUnboundSummary) || presenceErr == nil && hasUnboundChild {
-			w.unbound.addSummary(id)
-			err = nil
-		}
 	}
 	if err != nil {
 		return fmt.Errorf("store %s: %w", id, err)
@@ -48,9 +38,6 @@ func (w *historyWorker) countUpload(id history.ObjectID, uploadCause error) {
 	a.requests = slices.DeleteFunc(a.requests, func(requested history.ObjectID) bool { return requested == id })
 	if uploadCause != nil {
 		a.uploadedCount++
-	}
-	if errors.Is(uploadCause, history.ErrUnboundSummary) {
-		return
 	}
 	if errors.Is(uploadCause, archive.ErrDamaged) || uploadCause != nil && (w.isChecked(id) || w.suspected.HasHeight(w.getObjectHeights(id).Last)) {
 		a.repairedCount++

@@ -30,10 +30,10 @@ type historyWorker struct {
 	peers  HistoryPeers
 	logger *slog.Logger
 
-	locations, replays, repairs, checks, releases, uploads, handoffCopies, handoffFetches, summaries, scrubs historyTask
+	locations, replays, repairs, checks, releases, uploads, handoffCopies, handoffFetches, scrubs historyTask
 	// releasedFloor is the floor at the last release of the log.
-	releasedFloor                                              *floor
-	nextReleaseTime, scrubTime, locationTime, unboundRetryTime time.Time
+	releasedFloor                            *floor
+	nextReleaseTime, scrubTime, locationTime time.Time
 	// skipped has the unchecked segments that have failed in the current pass, and failed those of any pass.
 	skipped, failed blocklog.HeightSet
 	replay          rowReplay
@@ -123,7 +123,7 @@ func (w *historyWorker) runStep(ctx context.Context) (hasWorked bool, err error)
 	}{
 		{&w.repairs, w.serveRepairRequest}, {&w.checks, w.checkNextSegment},
 		{&w.uploads, w.archiveSegment}, {&w.handoffCopies, w.copyHandoffs}, {&w.handoffFetches, w.fetchHandoffs},
-		{&w.releases, w.releaseLocalCopy}, {&w.summaries, w.replaceUnboundSummary}, {&w.scrubs, w.scrubIfDue},
+		{&w.releases, w.releaseLocalCopy}, {&w.scrubs, w.scrubIfDue},
 	} {
 		hasWorked = w.runTask(ctx, task.state, task.attempt) || hasWorked
 		// A failure of the peers is none of the archive.

@@ -31,8 +31,9 @@ func (l *Ledger) ReplayHistory(ctx context.Context, verifyCertificate history.Ce
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
 	progress := l.startRebuildLog(logger)
+	archived, local := l.Archiver.history.NewReplay(), l.Archiver.local.NewReplay()
 	for height := l.head.Header.Height + 1; height <= l.floor.getHeight(); height++ {
-		if err := errors.Join(ctx.Err(), l.replayArchivedBlock(ctx, height, verifyCertificate)); err != nil {
+		if err := errors.Join(ctx.Err(), l.replayArchivedBlock(ctx, archived, local, verifyCertificate)); err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)
 		}
 		if height == l.floor.getHeight() {
@@ -47,11 +48,11 @@ func (l *Ledger) ReplayHistory(ctx context.Context, verifyCertificate history.Ce
 	return l.Err()
 }
 
-func (l *Ledger) replayArchivedBlock(ctx context.Context, height uint64, verifyCertificate history.CertificateVerifier) error {
-	block, err := l.Archiver.history.ReadUncheckedBlock(ctx, height)
+func (l *Ledger) replayArchivedBlock(ctx context.Context, archived, local *history.Replay, verifyCertificate history.CertificateVerifier) error {
+	block, err := archived.ReadChild(ctx, l.head.Header.Height, l.head.Hash)
 	if err != nil {
 		var localErr error
-		if block, localErr = l.Archiver.local.ReadUncheckedBlock(ctx, height); localErr != nil {
+		if block, localErr = local.ReadChild(ctx, l.head.Header.Height, l.head.Hash); localErr != nil {
 			return err
 		}
 	}

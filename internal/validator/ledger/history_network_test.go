@@ -158,7 +158,7 @@ func (n *testNetwork) runValidator(v *testValidator, duration time.Duration, dow
 	v.runHistoryFor(duration, peers)
 	if v.GetMissingHeight() == 0 && (v.archive == nil || !v.archive.isDown.Load()) {
 		if segmentCount := v.floor.getHeight() / ledgertest.EpochRounds; v.archive != nil && segmentCount > 0 {
-			if segments := v.archive.listSegments(); uint64(len(segments)) < segmentCount || !strings.HasSuffix(segments[segmentCount-1], history.ObjectID{Number: segmentCount - 1}.String()) {
+			if segments := v.archive.listSegments(); uint64(len(segments)) < segmentCount || !strings.Contains(segments[segmentCount-1], history.ObjectID{Number: segmentCount - 1}.String()) {
 				n.T.Fatalf("the history is reported complete at floor %+v, and the archive has %v", *v.floor.getFloor(), segments)
 			}
 		}

@@ -333,19 +333,19 @@ func TestObjectsOfAnAbandonedHistoryAreNeverReadAndAreReplaced(t *testing.T) {
 // checksummingStore fails the reads of one object until that is replaced.
 type checksummingStore struct {
 	archive.Store
-	damagedSuffix string
-	isReplaced    atomic.Bool
+	damagedName string
+	isReplaced  atomic.Bool
 }
 
 func (s *checksummingStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	if strings.HasSuffix(name, s.damagedSuffix) && !s.isReplaced.Load() {
+	if strings.Contains(name, s.damagedName) && !s.isReplaced.Load() {
 		return nil, io.ErrUnexpectedEOF
 	}
 	return s.Store.ReadRange(ctx, name, offset, length)
 }
 
 func (s *checksummingStore) Put(ctx context.Context, name string, content io.Reader, replaces bool) error {
-	s.isReplaced.CompareAndSwap(false, replaces && strings.HasSuffix(name, s.damagedSuffix))
+	s.isReplaced.CompareAndSwap(false, replaces && strings.Contains(name, s.damagedName))
 	return s.Store.Put(ctx, name, content, replaces)
 }
 
@@ -355,7 +355,7 @@ func TestObjectThatTheStoreCannotReadIsReplaced(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h, objects := newVariedHistory(t), newTestArchive()
 			f := h.openArchived(objects)
-			f.useStore(&checksummingStore{Store: openTestStore(t, objects.disk, "a"), damagedSuffix: history.ObjectID{Number: segment}.String()})
+			f.useStore(&checksummingStore{Store: openTestStore(t, objects.disk, "a"), damagedName: history.ObjectID{Number: segment}.String()})
 			for range 2 {
 				_, _ = f.GetBlock(segment*ledgertest.EpochRounds + 1)
 				f.runHistoryFor(5*time.Second, newNetworkPeers(h.fixture))
@@ -405,7 +405,7 @@ func TestOnlySegmentThatTheStoreCannotReadIsReplaced(t *testing.T) {
 			require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
 		}
 		f.catchUp(h.blocks)
-		f.useStore(&checksummingStore{Store: openTestStore(t, objects.disk, "a"), damagedSuffix: history.ObjectID{}.String()})
+		f.useStore(&checksummingStore{Store: openTestStore(t, objects.disk, "a"), damagedName: history.ObjectID{}.String()})
 		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))
 		_, err := f.GetBlock(1)
 		require.NoError(t, err)

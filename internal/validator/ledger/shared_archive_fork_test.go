@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"io"
+	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,148 +51,104 @@ func requireNoWrongStatement(t *testing.T, f, expected *fixture) {
 	}
 }
 
-func TestCheckedObjectsThatAForkedSiblingReplacesAreNeverRead(t *testing.T) {
-	t.Parallel()
-	for _, isCached := range []bool{false, true} {
-		t.Run(fmt.Sprint("isCached ", isCached), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				h, objects := newLongHistory(t), newTestArchive()
-				f := h.openArchived(objects)
-				if isCached {
-					require.Value(f.GetBlock(24))
-					require.Value(f.GetBlock(64))
-				}
-				h.openForkedSibling(objects).runHistoryFor(time.Minute, newNetworkPeers())
-				requireNoWrongStatement(t, f, h.fixture)
-				f.runHistoryFor(time.Minute, newNetworkPeers(h.fixture))
-				requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")
-			})
-		})
-	}
-}
-
-func TestSummaryIsNotBuiltFromASegmentOfAForkedSibling(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		h, objects := newLongHistory(t), newTestArchive()
-		f, sibling, peers := h.openCopy(), h.openForkedSibling(objects), newNetworkPeers(h.fixture)
-		objects.connectValidator(f)
-		for worker := f.newWorker(peers); f.floor.getHeight() < 40; {
-			require.Value(worker.archiveSegment(t.Context()))
-		}
-		require.NoError(t, sibling.Archiver.history.Upload(context.Background(), history.ObjectID{Number: 5}, sibling.Archiver.readLocalBlock, true))
-		f.runHistoryFor(time.Minute, peers)
-		requireNoWrongStatement(t, f, h.fixture)
-		f.runHistoryFor(time.Minute, peers)
-		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")
-	})
-}
-
-func TestSummaryOfAForkedSiblingIsNotReadAfterItsLastSegmentWasLost(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		h, objects := newLongHistory(t), newTestArchive()
-		h.openForkedSibling(objects).runHistoryFor(time.Minute, newNetworkPeers())
-		objects.removeObjects(t, objects.listSegments()[15])
-		f := h.openSynced(0)
-		objects.connectValidator(f)
-		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))
-		requireNoWrongStatement(t, f, h.fixture)
-		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")
-	})
-}
-
-func TestSummaryOfAForkedSiblingIsNotReadAboveIntactSegments(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		h, objects, siblingObjects := newLongHistory(t), newTestArchive(), newTestArchive()
-		f := h.openArchived(objects)
-		h.openForkedSibling(siblingObjects).runHistoryFor(time.Minute, newNetworkPeers())
-		path := f.Archiver.history.Archive.String() + "/" + history.ObjectID{Level: 1}.String()
-		require.NoError(t, vfs.ReplaceFile(objects.disk, path, require.Value(vfs.ReadFile(siblingObjects.disk, path))))
-		requireNoWrongStatement(t, f, h.fixture)
-		f.runHistoryFor(time.Minute, newNetworkPeers())
-		require.NoError(t, f.Archiver.history.Verify(t.Context(), history.ObjectID{Level: 1}, nil, nil))
-	})
-}
-
-func TestForkedSiblingsKeepEachOthersOnlyCopies(t *testing.T) {
+func TestForkedSiblingsReplaceNoObjectOfEachOther(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h, objects := newLongHistory(t), newTestArchive()
 		f, sibling := h.openArchived(objects), h.openForkedSibling(objects)
-		expected, siblingBlock := describeHistory(t, h.fixture), require.Value(sibling.GetBlock(24))
-		for range 2 {
-			sibling.runHistoryFor(time.Minute, newNetworkPeers())
-			if block, err := sibling.GetBlock(24); err != nil || block.Header != siblingBlock.Header || sibling.floor.getHeight() < 64 {
-				t.Fatalf("block 24 of the sibling gives error %v or another header with floor %d, expected its own and at least 64", err, sibling.floor.getHeight())
-			}
-			if f.runHistoryFor(time.Minute, newNetworkPeers()); f.GetMissingHeight() > 0 {
-				t.Fatalf("the status is %+v, expected no unchecked block", f.Archiver.GetHistoryStatus())
-			}
-			requireHistory(t, f, expected, "after the sibling's uploads")
+		own, siblingBlock := objects.readObjects(), require.Value(sibling.GetBlock(24))
+		sibling.runHistoryFor(time.Minute, newNetworkPeers())
+		objects.requireObjects(t, own)
+		requireHistory(t, f, describeHistory(t, h.fixture), "after the sibling's uploads")
+		f.runHistoryFor(time.Minute, newNetworkPeers())
+		if block, err := sibling.GetBlock(24); err != nil || block.Header != siblingBlock.Header || sibling.floor.getHeight() < 64 {
+			t.Fatalf("block 24 of the sibling gives error %v or another header with floor %d, expected its own and at least 64", err, sibling.floor.getHeight())
 		}
 	})
 }
 
-// Commit 6024621 writes no hash after the pages, and compares only the pages and the table of contents.
-func TestSummaryWithoutAHashIsReplacedAndNotCountedAsDamage(t *testing.T) {
+// unreadableStore fails the reads of each object that exists, until its first Put.
+type unreadableStore struct {
+	archive.Store
+	hasPut bool
+}
+
+func (s *unreadableStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := s.Store.ReadRange(ctx, name, offset, length)
+	if err == nil && !s.hasPut {
+		return nil, archive.ErrDamaged
+	}
+	return data, err
+}
+
+func (s *unreadableStore) Put(ctx context.Context, name string, content io.Reader, replaces bool) error {
+	s.hasPut = true
+	return s.Store.Put(ctx, name, content, replaces)
+}
+
+func TestSegmentOfAForkedSiblingSurvivesEveryUpload(t *testing.T) {
+	t.Parallel()
+	id := history.ObjectID{Number: 5}
+	// Each function returns the own validator's store. ensureSibling stores the sibling's segment.
+	for name, wrapStore := range map[string]func(store archive.Store, ensureSibling func()) archive.Store{
+		"read errors hide its history": func(store archive.Store, ensureSibling func()) archive.Store {
+			ensureSibling()
+			return &unreadableStore{Store: store}
+		},
+		"it appears before an unconditional commit": func(store archive.Store, ensureSibling func()) archive.Store {
+			return &faultyStore{Store: store, put: func(ctx context.Context, name string, content io.Reader, _ bool) error {
+				data := require.Value(io.ReadAll(content))
+				ensureSibling()
+				return store.Put(ctx, name, bytes.NewReader(data), true)
+			}}
+		},
+	} {
+		for _, isRepair := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", isRepair ", isRepair), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					h, objects := newLongHistory(t), newTestArchive()
+					own, sibling := h.openCopy(), h.openForkedSibling(objects)
+					ensureSegment := func(f *fixture) {
+						_ = require.Value(f.Archiver.history.Ensure(t.Context(), id, f.Archiver.readLocalBlock, nil))
+					}
+					if isRepair {
+						objects.connectValidator(own)
+						ensureSegment(own)
+						require.NoError(t, vfs.ReplaceFile(objects.disk, objects.listSegments()[0], []byte("damaged")))
+					}
+					own.useStore(wrapStore(openTestStore(t, objects.disk, "own"), func() { ensureSegment(sibling) }))
+					ensureSegment(own)
+					require.NoError(t, sibling.Archiver.history.Verify(t.Context(), id, sibling.Archiver.readLocalBlock, nil))
+				})
+			})
+		}
+	}
+}
+
+// replayArchive removes the checkpoints of f, and returns the result of ReplayHistory from objects.
+func (f *fixture) replayArchive(t *testing.T, objects *testArchive) error {
+	require.NoError(f.T, f.Close())
+	removeFiles(t, f.disk, testDirectory+"/"+changesName)
+	f.Ledger = require.Value(openWithLimits(f.disk, testDirectory, f.genesis, smallLimits, Options{DeferredReplayBlocks: 1000}))
+	objects.connectValidator(f)
+	return f.ReplayHistory(context.Background(), new(ledgerPeers).VerifyCertificate, slog.New(slog.DiscardHandler))
+}
+
+func TestReplayDoesNotChooseASideOfAFork(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h, objects := newLongHistory(t), newTestArchive()
-		f, id := h.openArchived(objects), history.ObjectID{Level: 1}
-		segments := f.Archiver.history
-		f.removeSummaryHash(id)
-		requireHistory(t, f, describeHistory(t, h.fixture), "before the replacement")
-		f.runHistoryFor(time.Minute, newNetworkPeers())
-		require.NoError(t, segments.Verify(t.Context(), id, nil, nil))
-		if status := f.Archiver.GetHistoryStatus(); status.RepairedCount > 0 || status.DamagedCount > 0 || status.UncheckedBlocks > 0 {
-			t.Errorf("the status is %+v, expected no repair, damage or unchecked block", status)
+		f, sibling := h.openArchived(objects), h.openForkedSibling(objects)
+		sibling.runHistoryFor(time.Minute, newNetworkPeers())
+		abandonedHash := require.Value(sibling.Archiver.index.ReadBlockRow(12)).Hash
+		if err := f.replayArchive(t, objects); err == nil || !strings.Contains(err.Error(), abandonedHash.String()) || f.Head().Header.Height != 8 {
+			t.Fatalf("the replay gives error %v at height %d, expected one that names block %s, at height 8", err, f.Head().Header.Height, abandonedHash)
 		}
-	})
-}
-
-func TestSegmentThatAForkedSiblingUploadsDuringVerifyIsCopied(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		h, objects, id := newLongHistory(t), newTestArchive(), history.ObjectID{Number: 5}
-		f, sibling := h.openCopy(), h.openForkedSibling(objects)
+		// The sibling's later segments stay.
+		objects.removeObjects(t, fmt.Sprintf("%s-%x", f.getLegacyPath(history.ObjectID{Number: 2}), abandonedHash[:]))
+		require.NoError(t, f.replayArchive(t, objects))
+		f.reopen()
 		objects.connectValidator(f)
-		require.NoError(t, f.Archiver.history.Upload(t.Context(), id, f.Archiver.readLocalBlock, false))
-		replaceSegment := sync.OnceFunc(func() {
-			require.NoError(t, sibling.Archiver.history.Upload(t.Context(), id, sibling.Archiver.readLocalBlock, true))
-		})
-		_, err := f.Archiver.history.Ensure(t.Context(), id, func(ctx context.Context, height uint64) (*history.Block, error) {
-			replaceSegment()
-			return f.Archiver.readLocalBlock(ctx, height)
-		}, nil)
-		require.NoError(t, err)
-		name := fmt.Sprintf("forks/%010d-%x", id.Number, require.Value(sibling.Archiver.index.ReadBlockRow(24)).Hash[:])
-		_, err = f.Archiver.history.Archive.OpenCopy(t.Context(), name, id.String())
-		require.NoError(t, err)
-	})
-}
-
-// unreadableStartStore fails each read of the first byte of an object, as a bad sector does.
-type unreadableStartStore struct{ archive.Store }
-
-func (s unreadableStartStore) ReadRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	if offset == 0 {
-		return nil, archive.ErrDamaged
-	}
-	return s.Store.ReadRange(ctx, name, offset, length)
-}
-
-func TestSegmentOfAForkedSiblingIsKeptIfItsCopyFails(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		h, objects, id := newLongHistory(t), newTestArchive(), history.ObjectID{Number: 5}
-		f, sibling := h.openCopy(), h.openForkedSibling(objects)
-		require.NoError(t, sibling.Archiver.history.Upload(t.Context(), id, sibling.Archiver.readLocalBlock, false))
-		f.useStore(unreadableStartStore{openTestStore(t, objects.disk, "a")})
-		if _, err := f.Archiver.history.Ensure(t.Context(), id, f.Archiver.readLocalBlock, nil); err == nil {
-			t.Error("Ensure succeeded, expected the error of the copy")
-		}
-		require.NoError(t, sibling.Archiver.history.Verify(t.Context(), id, sibling.Archiver.readLocalBlock, nil))
+		requireHistory(t, f, describeHistory(t, h.fixture), "after the replay")
 	})
 }

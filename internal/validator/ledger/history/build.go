@@ -106,10 +106,7 @@ func (e *ChildError) Error() string { return e.Cause.Error() }
 func (b *builder) buildSummary(ctx context.Context, id ObjectID) error {
 	var scanners []*tableScanner
 	for childIndex := range fanOut {
-		child, err := b.openObject(ctx, id.getChild(childIndex))
-		if err == nil {
-			err = b.checkLastHeader(ctx, child)
-		}
+		child, err := b.openProvenObject(ctx, id.getChild(childIndex))
 		if err != nil {
 			return &ChildError{Child: id.getChild(childIndex), Cause: err}
 		}
@@ -145,9 +142,5 @@ func (b *builder) buildSummary(ctx context.Context, id ObjectID) error {
 		return err
 	}
 	b.tables = []table{writer.table}
-	lastHash, err := b.readLastHash(id)
-	if err == nil {
-		_, err = b.sink.AddPart(lastHash[:])
-	}
-	return err
+	return nil
 }

@@ -13,8 +13,6 @@ type cacheKey struct {
 	id     ObjectID
 	isPart bool
 	offset uint64
-	// checkedUploadID, unless empty, makes the key that of the result of checkLastHeader for one upload.
-	checkedUploadID string
 }
 
 type cacheEntry struct {

@@ -29,6 +29,7 @@ type ObjectID struct {
 	Number uint64
 }
 
+// String returns the object's name without the hash of its last block.
 func (id ObjectID) String() string {
 	kind := "segments"
 	if id.Level > 0 {

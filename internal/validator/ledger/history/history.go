@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sync/singleflight"
@@ -10,7 +9,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // Config is fixed for the life of a History.
@@ -18,14 +16,10 @@ type Config struct {
 	Archive       *archive.Archive
 	Network       protocol.Network
 	SegmentBlocks uint64
-	// IsShared means that other validators may write to Archive.
-	IsShared bool
 	// ReadBlockRow returns certified values.
 	ReadBlockRow func(height uint64) (*index.BlockRow, error)
 	// RequestRepair gets each object that a read finds missing or damaged.
 	RequestRepair func(ObjectID)
-	// ReportUnboundSummary replaces RequestRepair for ErrUnboundSummary.
-	ReportUnboundSummary func(ObjectID)
 }
 
 // History is the objects of one archive. It is safe for concurrent use. Values that it returns must not be modified.
@@ -45,6 +39,9 @@ type object struct {
 	*archive.Object
 	contents
 	id ObjectID
+	// historyErr is the archive.ErrDamaged of a legacy object that does not prove its history. Its tables are then not read.
+	// Its blocks may be, because the block table has their hashes.
+	historyErr error
 }
 
 // loadOnce returns the cached value of key, or that of load. Concurrent callers of one archive.ReadClass share one call.
@@ -62,35 +59,18 @@ func loadOnce[Value any](ctx context.Context, h *History, key cacheKey, load fun
 	return result.(Value), err
 }
 
-// openObject bypasses the cache.
-func (h *History) openObject(ctx context.Context, id ObjectID) (*object, error) {
-	stored, err := h.Archive.Open(ctx, id.String())
-	if err != nil {
-		return nil, err
-	}
-	opened, blockCount := &object{Object: stored, id: id}, 0
-	if id.Level == 0 {
-		blockCount = int(h.SegmentBlocks)
-	}
-	err = codec.Decode(stored.Contents, &opened.contents)
-	for _, described := range opened.tables {
-		if len(described.pages) != len(described.firstRecords) {
-			err = errors.New("a table lacks first records")
-		}
-	}
-	if err != nil || len(opened.directories) != blockCount || len(opened.certificates) != blockCount {
-		return nil, stored.NewDamageError("its table of contents does not describe %d blocks: %v", blockCount, err)
-	}
-	return opened, nil
-}
-
 // readObject calls read with the object id. If that seems damaged, it opens the object again, because another validator
 // may have replaced it.
-func readObject[Result any](ctx context.Context, h *History, id ObjectID, read func(*object) (Result, error)) (result Result, err error) {
+func readObject[Result any](ctx context.Context, h *History, id ObjectID, read func(*object) (Result, error)) (Result, error) {
+	return readOpenedObject(ctx, h, id, func() (*object, error) { return h.openObject(ctx, id) }, read)
+}
+
+// readOpenedObject is readObject for the result of open.
+func readOpenedObject[Result any](ctx context.Context, h *History, id ObjectID, open func() (*object, error), read func(*object) (Result, error)) (result Result, err error) {
 	for range 2 {
 		var opened *object
 		opened, err = loadOnce(ctx, h, cacheKey{id: id}, func() (*object, int, error) {
-			opened, err := h.openObject(ctx, id)
+			opened, err := open()
 			if err != nil {
 				return nil, 0, err
 			}
@@ -104,9 +84,7 @@ func readObject[Result any](ctx context.Context, h *History, id ObjectID, read f
 		}
 		h.cache.removeObject(id)
 	}
-	if errors.Is(err, ErrUnboundSummary) {
-		h.ReportUnboundSummary(id)
-	} else if archive.NeedsReplacement(err) {
+	if archive.NeedsReplacement(err) {
 		h.RequestRepair(id)
 	}
 	return result, err

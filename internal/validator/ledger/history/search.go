@@ -112,9 +112,7 @@ func (s *search) lookUpObject(ctx context.Context, id ObjectID) ([]uint64, error
 
 func (h *History) readValues(ctx context.Context, id ObjectID, q query) ([]uint64, error) {
 	return readObject(ctx, h, id, func(source *object) (values []uint64, err error) {
-		_, err = loadOnce(ctx, h, cacheKey{id: id, checkedUploadID: source.UploadID}, func() (bool, int, error) {
-			return true, len(source.UploadID), h.checkLastHeader(ctx, source)
-		})
+		err = source.historyErr
 		for position := 0; position < len(source.tables) && err == nil; position++ {
 			tableIndex := position
 			if q.isDescending {

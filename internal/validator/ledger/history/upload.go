@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 
@@ -14,13 +13,19 @@ import (
 // CertificateVerifier checks the certificate of an applied block.
 type CertificateVerifier func(*protocol.CertifiedBlock) error
 
-// CheckPresence reads only the table of contents of an object, and the last header or its hash, which commits to the others.
+// CheckPresence reads only the table of contents of an object, and the last hash of a legacy one.
 func (h *History) CheckPresence(ctx context.Context, id ObjectID) error {
-	stored, err := h.openObject(ctx, id)
+	_, err := h.openProvenObject(ctx, id)
+	return err
+}
+
+// CheckDurability is CheckPresence, and also returns archive.ErrDamaged if a power loss could remove the object.
+func (h *History) CheckDurability(ctx context.Context, id ObjectID) error {
+	stored, err := h.openProvenObject(ctx, id)
 	if err != nil {
 		return err
 	}
-	return h.checkLastHeader(ctx, stored)
+	return stored.Sync(ctx)
 }
 
 // ReadUploadID returns a value that is different for each upload of an object.
@@ -32,22 +37,22 @@ func (h *History) ReadUploadID(ctx context.Context, id ObjectID) (string, error)
 	return stored.UploadID, nil
 }
 
-// Verify reads all of an object, and returns archive.ErrDamaged unless it is what source gives. A certificate may be another
-// valid one.
+// Verify reads all of an object, and returns archive.ErrDamaged unless it is durable and what source gives. A certificate may be
+// another valid one.
 func (h *History) Verify(ctx context.Context, id ObjectID, source Source, verifyCertificate CertificateVerifier) error {
-	stored, err := h.openObject(ctx, id)
+	stored, err := h.openProvenObject(ctx, id)
 	if err != nil {
 		return err
 	}
-	checkHistory := h.checkSegmentHistory
-	if id.Level > 0 {
-		checkHistory = h.checkSummaryHash
-	}
-	if err := checkHistory(ctx, stored); err != nil {
+	if err := h.compareObject(ctx, stored, source, verifyCertificate); err != nil {
 		return err
 	}
+	return stored.Sync(ctx)
+}
+
+func (h *History) compareObject(ctx context.Context, stored *object, source Source, verifyCertificate CertificateVerifier) error {
 	expected := &builder{History: h, sink: stored.NewComparer(ctx)}
-	if err := expected.buildObject(ctx, id, source); err != nil {
+	if err := expected.buildObject(ctx, stored.id, source); err != nil {
 		return err
 	}
 	if expected.certificates = stored.certificates; !bytes.Equal(codec.Encode(&expected.contents), stored.Contents) || !isConsecutive(stored.certificates, len(expected.blocks)) {
@@ -73,50 +78,29 @@ func (h *History) Verify(ctx context.Context, id ObjectID, source Source, verify
 }
 
 // Ensure uploads an object unless the archive has a valid one, and then returns why, as uploadCause. Without err, the stored
-// object is durable and has passed Verify. It calls source up to three times for each block, and for a summary never.
+// object has passed Verify. It calls source up to three times for each block, and for a summary never.
 func (h *History) Ensure(ctx context.Context, id ObjectID, source Source, verifyCertificate CertificateVerifier) (uploadCause, err error) {
-	verifyAndSync := func() error {
-		if err := h.Verify(ctx, id, source, verifyCertificate); err != nil {
-			return err
-		}
-		return h.Archive.Sync(ctx, id.String())
+	uploadCause = h.Verify(ctx, id, source, verifyCertificate)
+	if !archive.NeedsReplacement(uploadCause) {
+		return nil, uploadCause
 	}
-	if err = verifyAndSync(); id.Level == 0 && errors.Is(err, archive.ErrDamaged) {
-		err = h.classifyDamage(ctx, id, err)
+	if err := h.Upload(ctx, id, source, errors.Is(uploadCause, archive.ErrDamaged)); err != nil {
+		return nil, err
 	}
-	if foreign, isForeign := errors.AsType[*foreignSegmentError](err); isForeign {
-		if uploadCause, err = err, h.exchangeForeignSegment(ctx, foreign); err == nil {
-			err = verifyAndSync()
-		}
-	}
-	if archive.NeedsReplacement(err) {
-		uploadCause = cmp.Or(uploadCause, err)
-		replaces := errors.Is(uploadCause, archive.ErrDamaged)
-		isSegmentRepair := replaces && id.Level == 0 && !isForeignSegment(uploadCause)
-		if isSegmentRepair && h.IsShared {
-			if err := h.copyUnidentifiedSegment(ctx, id); err != nil {
-				return nil, err
-			}
-		}
-		if err = h.uploadObject(ctx, id, source, replaces, isSegmentRepair); err == nil {
-			err = verifyAndSync()
-		}
-	}
-	if err != nil {
+	if err := h.Verify(ctx, id, source, verifyCertificate); err != nil {
 		return nil, err
 	}
 	return uploadCause, nil
 }
 
-// Upload stores an object. Unless replaces is set, it keeps an existing one.
+// Upload stores an object. Unless replaces is set, it keeps an existing one, which has the same blocks.
 func (h *History) Upload(ctx context.Context, id ObjectID, source Source, replaces bool) error {
-	return h.uploadObject(ctx, id, source, replaces, false)
-}
-
-// uploadObject is Upload. If keepsForeignSegment is set, it calls refuseForeignSegment before it writes the table of contents.
-func (h *History) uploadObject(ctx context.Context, id ObjectID, source Source, replaces, keepsForeignSegment bool) error {
+	lastHash, err := h.readLastHash(id)
+	if err != nil {
+		return err
+	}
 	defer h.cache.removeObject(id)
-	return h.Archive.Upload(ctx, id.String(), replaces, func(sink archive.Sink) ([]byte, error) {
+	return h.Archive.Upload(ctx, formatName(id, lastHash), replaces, func(sink archive.Sink) ([]byte, error) {
 		b := &builder{History: h, sink: sink}
 		if err := b.buildObject(ctx, id, source); err != nil {
 			return nil, err
@@ -127,11 +111,6 @@ func (h *History) uploadObject(ctx context.Context, id ObjectID, source Source, 
 				return nil, err
 			}
 			b.certificates = append(b.certificates, part)
-		}
-		if keepsForeignSegment {
-			if err := h.refuseForeignSegment(ctx, id); err != nil {
-				return nil, err
-			}
 		}
 		return codec.Encode(&b.contents), nil
 	})
