@@ -182,6 +182,16 @@ func TestCrowdOfPullsKeepsTheLinkAndThePriorities(t *testing.T) {
 	})
 }
 
+func TestPendingBatchesComeFromAHintedSiblingAmongManyPeers(t *testing.T) {
+	runSeeds(t, "200 nodes", editConfig(func(c *simulationConfig) { c.nodeCount, c.firmSize = 200, 8 }), func(t *testing.T, s *simulation) {
+		n := s.nodes[0]
+		s.runUntil(time.Second, n.requestBatches(20, Request{Hints: []protocol.ValidatorID{1, 100}}, s.nodes[1:]))
+		if statistics := n.core.GetStatistics(); statistics.RemoteBytes > 0 || statistics.SiblingBytes == 0 {
+			t.Errorf("%d bytes came from the sibling and %d from others, expected all from the sibling", statistics.SiblingBytes, statistics.RemoteBytes)
+		}
+	})
+}
+
 func TestNonexistentBatchesCauseFewRequestsAndDelayNoOtherFetch(t *testing.T) {
 	for _, nodeCount := range []int{4, 200} {
 		runSeeds(t, fmt.Sprint(nodeCount, " nodes"), editConfig(func(c *simulationConfig) { c.nodeCount = nodeCount }), func(t *testing.T, s *simulation) {

@@ -242,6 +242,10 @@ func (c *Core) selectSource(f *fetch) *source {
 		return isUsable
 	}
 	hints := f.request.Hints
+	// A sibling's copy spares the uplink, and only its own site asks for it, so the limits on hints do not apply.
+	if len(hints) > 0 && c.findSibling(hints[0]) != nil && c.config.Host.GetPeerStatus(hints[0]).IsReachable && considerPeer(hints[0]) {
+		return c.getSource(hints[0])
+	}
 	if f.request.Kind == KindBatch && c.config.Random.IntN(len(c.listPeers())+1) >= hintFanIn<<min(2*f.attemptCount, 16) && !known.budget.isExhausted(c.now) {
 		hints = nil
 	}

@@ -37,6 +37,8 @@ type assembly struct {
 	isRequired     bool
 	repairCount    int
 	lastRepairTime time.Duration
+	// repairWaitEnd is the latest maintenance at which no repair was due. The turns of a site count from it.
+	repairWaitEnd time.Duration
 
 	outbound *outbound // nil unless this validator is the sender
 }

@@ -183,6 +183,8 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 		}
 	case *Unsubscribe:
 		c.sites.handleUnsubscribe(sender, message)
+	case *BatchNotice:
+		c.pulls.handleBatchNotice(sender, message)
 	case *Heartbeat:
 		c.sites.monitor.RecordHeartbeat(sender.id)
 	case *SuspectList:

@@ -202,6 +202,8 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	switch kind := Kind(data[0]); kind {
 	case KindAssigned, KindRelayed, KindReassigned, KindRepaired, KindIntoSite, KindWithinSite:
 		return &d.shard, d.shard.parseFrom(data)
+	case KindBatchNotice:
+		message = new(BatchNotice)
 	case KindHeartbeat:
 		message = new(Heartbeat)
 	case KindSuspectList:

@@ -14,6 +14,9 @@ type pull struct {
 	requiredCount                      int
 	startTime                          time.Duration
 	isFetching, isValidating, isClosed bool
+	// fetchTime is never until the siblings have been asked.
+	fetchTime        time.Duration
+	hasSiblingHolder bool
 }
 
 // pulls obtains required batches whatever the limits. Each ends with a BatchResolved, or with its last release.
@@ -31,7 +34,7 @@ func (t *pulls) isWaiting() bool { return len(t.byHash) > 0 }
 func (t *pulls) require(event BatchRequired) {
 	p := t.byHash[event.Hash]
 	if p == nil {
-		p = &pull{hash: event.Hash, holders: event.Holders, startTime: t.now}
+		p = &pull{hash: event.Hash, holders: event.Holders, startTime: t.now, fetchTime: never}
 		t.ordered, t.byHash[p.hash] = append(t.ordered, p), p
 	}
 	p.requiredCount++
@@ -49,6 +52,9 @@ func (t *pulls) release(hash protocol.Hash) {
 // resolve ends the pull of result.Hash, if there is one.
 func (t *pulls) resolve(result BatchResolved) {
 	if p := t.byHash[result.Hash]; p != nil {
+		if p.fetchTime != never && result.Err == nil {
+			t.reception.sites.notifySiblings(&BatchNotice{Hash: p.hash, IsHeld: true})
+		}
 		t.emit(result)
 		t.close(p)
 	}
@@ -67,8 +73,27 @@ func (t *pulls) advance(p *pull) {
 	if wait := t.reception.expedite(GetHashPrefix(p.hash)); p.isFetching || p.isValidating || t.now-p.startTime < wait {
 		return
 	}
-	p.isFetching = true
-	t.emit(FetchBatch{Hash: p.hash, Holders: p.holders})
+	if p.fetchTime == never {
+		p.fetchTime = t.now + t.reception.computeSiteDelay(GetHashPrefix(p.hash))
+		t.reception.sites.notifySiblings(&BatchNotice{Hash: p.hash})
+	}
+	if t.now >= p.fetchTime {
+		p.isFetching = true
+		t.emit(FetchBatch{Hash: p.hash, Holders: p.holders})
+	}
+}
+
+// handleBatchNotice lets a batch that a whole site needs cross its uplink about once.
+func (t *pulls) handleBatchNotice(sender *peer, notice *BatchNotice) {
+	p := t.byHash[notice.Hash]
+	switch {
+	case !t.reception.sites.isSibling(sender):
+	case !notice.IsHeld && t.reception.store.hasValidated(GetHashPrefix(notice.Hash)):
+		t.sendMessage(sender, &BatchNotice{Hash: notice.Hash, IsHeld: true})
+	case notice.IsHeld && p != nil && !p.hasSiblingHolder:
+		p.holders, p.hasSiblingHolder, p.fetchTime = slices.Concat([]protocol.ValidatorID{sender.id}, p.holders), true, t.now
+		t.advance(p)
+	}
 }
 
 func (t *pulls) maintain() {

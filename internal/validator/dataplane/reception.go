@@ -102,8 +102,10 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 		return
 	}
 	shouldRelay := isAssignment && a.state != stateReleased && !a.relayed.Has(shard.Index)
-	shouldPass := message.Hop == HopIntoSite && a.state != stateReleased && !a.passed.Has(shard.Index)
 	shouldStore := a.state == stateCollecting && !a.held.Has(shard.Index)
+	// The siblings lack the same shards, and wait for this validator's repair.
+	isRepairReply := shouldStore && a.repairCount > 0 && message.Kind == KindRepaired && !r.sites.isSibling(from)
+	shouldPass := (message.Hop == HopIntoSite || isRepairReply) && a.state != stateReleased && !a.passed.Has(shard.Index)
 	if shouldStore && !a.codeword.Add(shard) || (shouldRelay || shouldPass) && !shouldStore && !a.codeword.Verify(shard) {
 		r.limits.recordInvalidShard(from)
 		r.sites.monitor.RecordInvalidShard(r.now, from.id)
@@ -127,7 +129,7 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 	}
 	if (a.outbound == nil || a.outbound.firstRelays[shard.Index] == relay) && a.recordArrival(r.now, message) {
 		r.capacity.recordShard(shard.ComputeEncodedBytes())
-		if r.now <= a.firstQuartileTime+r.stretchTimeout(maxPassDelay)+r.computeQueueMargin() {
+		if (shouldStore || a.outbound != nil) && r.now <= a.firstQuartileTime+r.stretchTimeout(maxPassDelay)+r.computeQueueMargin() {
 			r.sites.recordTimelyShard(from, message.Hop)
 		}
 	}
@@ -236,7 +238,7 @@ func (r *reception) isOverrunning(sender *peer) bool {
 func (r *reception) hasStuckBroadcast(sender *peer) bool { return r.stuck[sender].byteCount > 0 }
 
 func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {
-	a := &assembly{Header: *header, report: report, sender: sender, codeword: codeword, startTime: r.now, lastRepairTime: distantPast}
+	a := &assembly{Header: *header, report: report, sender: sender, codeword: codeword, startTime: r.now, repairWaitEnd: r.now, lastRepairTime: distantPast}
 	// Any other validator could feign loss or jitter.
 	a.isSampled = sender == r.self || r.chain.isBatcher(sender.id)
 	r.assemblies, r.byID[a.ID] = append(r.assemblies, a), a
@@ -258,6 +260,11 @@ func (r *reception) broadcastShard(assignmentKind Kind, shard erasure.Shard) {
 		relayed.Kind = KindRepaired
 	}
 	r.sites.relayShard(relayed)
+}
+
+// computeSiteDelay returns how long this validator leaves the repair or fetch of a batch to its siblings.
+func (r *reception) computeSiteDelay(hashPrefix uint64) time.Duration {
+	return time.Duration(r.sites.countRequestRounds(hashPrefix)) * (r.stretchTimeout(r.capacity.getBaseDelay()) + r.computeQueueMargin())
 }
 
 // expedite gives the broadcast of a required batch repair without delay, or the next free worker. It returns how long
@@ -306,7 +313,9 @@ func (r *reception) maintain() {
 	r.assemblies = slices.DeleteFunc(r.assemblies, func(a *assembly) bool {
 		age := r.now - a.startTime
 		switch {
-		case a.state == stateCollecting:
+		case a.state == stateCollecting && r.now < r.computeRepairTime(a):
+			a.repairWaitEnd = r.now
+		case a.state == stateCollecting && r.now >= a.repairWaitEnd+r.computeSiteDelay(a.HashPrefix):
 			r.requestRepair(a)
 		case a.state == stateComplete && r.store.findPrefix(a.HashPrefix) == nil:
 			a.state, a.codeword = stateReleased, nil

@@ -15,6 +15,7 @@ const (
 	KindWithinSite  Kind = 0x31
 	KindHeartbeat   Kind = 0x32
 	KindSuspectList Kind = 0x33
+	KindBatchNotice Kind = 0x34
 )
 
 // Hop tells a relayed shard's stage on its way to the members of a site.
@@ -33,6 +34,13 @@ type Heartbeat struct{}
 // SuspectList is the message of a site.SuspectList.
 type SuspectList site.SuspectList
 
+// BatchNotice tells the siblings that its sender needs a batch, or that it holds one that they may need.
+type BatchNotice struct {
+	Hash   protocol.Hash
+	IsHeld bool
+}
+
+func (*BatchNotice) getKind() Kind { return KindBatchNotice }
 func (*Heartbeat) getKind() Kind   { return KindHeartbeat }
 func (*SuspectList) getKind() Kind { return KindSuspectList }
 
@@ -43,6 +51,12 @@ func (*Heartbeat) Code(*codec.Coder) {}
 func (m *SuspectList) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.Sequence)
 	codec.List(c, "suspects", &m.Suspects, site.MaxMembers, func(id *protocol.ValidatorID, c *codec.Coder) { codec.Uint16(c, id) })
+}
+
+// Code implements codec.Message.
+func (m *BatchNotice) Code(c *codec.Coder) {
+	c.Fixed(m.Hash[:])
+	c.Bool(&m.IsHeld)
 }
 
 func (m *ShardMessage) appendTo(buffer []byte) []byte {

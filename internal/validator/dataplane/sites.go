@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -122,6 +123,8 @@ func (s *sites) emitMulticast(recipients []protocol.ValidatorID, message Message
 	}
 }
 
+func (s *sites) notifySiblings(message Message) { s.emitMulticast(s.siblings, message) }
+
 // relayShard sends message to every subscribed validator, through one member of each other site.
 func (s *sites) relayShard(message *ShardMessage) {
 	if s.now-s.routesTime >= routeLifetime {
@@ -133,13 +136,30 @@ func (s *sites) relayShard(message *ShardMessage) {
 	s.emitMulticast(direct, message)
 }
 
-// passShard gives the siblings a verified shard that relay sent to this validator's site.
+// passShard gives the siblings a verified shard that relay sent to this validator's site, or as a repair.
 func (s *sites) passShard(relay *peer, message *ShardMessage) {
 	s.emitMulticast(s.router.ListPassRecipients(), &ShardMessage{Kind: message.Kind, Hop: HopWithinSite, Relay: relay.id, Shard: message.Shard})
 	s.counters.PassedShards++
 }
 
-// recordTimelyShard counts the first copy of a shard for its distributor, if it had one.
+// countRequestRounds returns for how many round trips this validator lets its siblings request what the site lacks of a
+// batch. The distributors take turns to be first, and each round trip doubles their number.
+func (s *sites) countRequestRounds(hashPrefix uint64) int {
+	distributors, rank := s.router.ListOwnDistributors(), uint(0)
+	for offset := range distributors {
+		id := distributors[(hashPrefix%uint64(len(distributors))+uint64(offset))%uint64(len(distributors))]
+		if id == s.self.id {
+			break
+		}
+		if !slices.Contains(s.suspects, id) {
+			rank++
+		}
+	}
+	return bits.Len(rank)
+}
+
+// recordTimelyShard counts a shard that was needed, or an echo, for its distributor, if it had one. Parity would cost a faulty
+// sender too little.
 func (s *sites) recordTimelyShard(from *peer, hop Hop) {
 	switch {
 	case hop == HopWithinSite:
@@ -186,7 +206,7 @@ func (s *sites) maintain() {
 		return
 	}
 	s.heartbeatTime = s.now
-	s.emitMulticast(s.siblings, new(Heartbeat))
+	s.notifySiblings(new(Heartbeat))
 	s.router.UpdateOwnSite(s.now)
 	s.suspects = s.monitor.ListSuspects(s.now, s.router.ListOwnDistributors(), s.stretchTimeout(site.SilenceTimeout))
 	if s.publisher.ShouldPublish(s.now, s.suspects, len(s.current)) {

@@ -1,6 +1,7 @@
 package dataplane_test
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -40,11 +41,14 @@ type sitePacket struct {
 	delay    time.Duration
 }
 
-// siteNetwork runs Cores in steps of a millisecond. It drops repair requests, so a batch arrives only by the broadcast.
+// siteNetwork runs Cores in steps of a millisecond. Unless allowsRepair, a batch arrives only by the broadcast.
 type siteNetwork struct {
 	now, loadStart time.Duration
 	cores          []*dataplane.Core
 	inTransit      map[time.Duration][]sitePacket
+	allowsRepair   bool
+	// fetches has the FetchBatch actions of each validator.
+	fetches [siteValidatorCount][]dataplane.FetchBatch
 	// filter may change a packet, and drops it by returning false.
 	filter func(*sitePacket) bool
 	// uplinkShardCount counts the shards that enter site 0, and decodedCounts each validator's batches.
@@ -74,7 +78,7 @@ func newSiteNetwork(editPeer func(viewer protocol.ValidatorID, peer *dataplane.S
 			OpenCodeword: func(_ *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
 				return markedCodeword{shard.Header}
 			},
-			WorkerCount: 2, FirstSequence: 1, Head: dataplane.BlockApplied{RoundInterval: 2 * time.Second, NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, uint64(self))),
+			WorkerCount: 2, FirstSequence: 1, Head: dataplane.BlockApplied{RoundInterval: time.Minute, NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, uint64(self))),
 		}, 0))
 		sites := dataplane.SitesChanged{Site: names[self]}
 		for id := range protocol.ValidatorID(siteValidatorCount) {
@@ -110,6 +114,12 @@ func (n *siteNetwork) handleEvent(id protocol.ValidatorID, event dataplane.Event
 	var jobs []*dataplane.ValidateBatch
 	for _, action := range n.cores[id].Handle(n.now, event) {
 		switch action := action.(type) {
+		case dataplane.Send:
+			if n.allowsRepair {
+				n.sendPacket(id, action.To, action.Message)
+			}
+		case dataplane.FetchBatch:
+			n.fetches[id] = append(n.fetches[id], action)
 		case dataplane.Multicast:
 			for _, to := range action.To {
 				n.sendPacket(id, to, action.Message)
@@ -124,8 +134,12 @@ func (n *siteNetwork) handleEvent(id protocol.ValidatorID, event dataplane.Event
 	}
 	for _, job := range jobs {
 		n.decodedCounts[id]++
-		batch := describeBatch([]byte(time.Duration(job.HashPrefix).String()))
-		n.handleEvent(id, dataplane.BatchValidated{Job: job, Batch: batch})
+		batch := &dataplane.Batch{ByteCount: 1}
+		binary.BigEndian.PutUint64(batch.Hash[:], job.HashPrefix)
+		if job.Codeword == nil {
+			batch = describeBatch(job.Encoded)
+		}
+		n.handleEvent(id, dataplane.BatchValidated{Job: job, Batch: batch, HasNewTransfer: true})
 	}
 }
 
@@ -326,6 +340,66 @@ func TestDistributorIsNotBlamedForARelaysDamagedShards(t *testing.T) {
 	}
 }
 
+func TestSiteRepairsALossOnItsUplinkOnce(t *testing.T) {
+	n := newSiteNetwork(nil)
+	n.allowsRepair = true
+	n.filter = func(p *sitePacket) bool {
+		shard, isShard := p.message.(*dataplane.ShardMessage)
+		return !isShard || shard.Hop != dataplane.HopIntoSite || p.to >= siteSize || shard.Index >= siteShards/2
+	}
+	n.advanceTime(3 * time.Second)
+	n.requireDelivery(t, 1)
+}
+
+func TestSiteFetchesARequiredBatchOnceEvenIfItsFirstMemberFails(t *testing.T) {
+	n := newSiteNetwork(nil)
+	n.allowsRepair, n.loadStart = true, time.Hour
+	payload := []byte("batch")
+	batch := describeBatch(payload)
+	listFetchers := func() (ids []protocol.ValidatorID) {
+		for id := range protocol.ValidatorID(siteSize) {
+			if len(n.fetches[id]) > 0 && n.fetches[id][0].Holders[0] == siteSenderID {
+				ids = append(ids, id)
+			}
+		}
+		return ids
+	}
+	for id := range protocol.ValidatorID(siteSize) {
+		n.handleEvent(id, dataplane.BatchRequired{Hash: batch.Hash, Holders: []protocol.ValidatorID{siteSenderID}})
+	}
+	n.advanceTime(500 * time.Millisecond)
+	firstFetchers := listFetchers()
+	n.advanceTime(time.Second)
+	fetchers := listFetchers()
+	if len(firstFetchers) != 1 || len(fetchers) != 2 {
+		t.Fatalf("%v and then %v fetch from outside the site, expected one validator and then two", firstFetchers, fetchers)
+	}
+	n.handleEvent(fetchers[0], dataplane.BatchFetched{Hash: batch.Hash, Encoded: payload})
+	n.advanceTime(2 * lanDelay)
+	for id := range protocol.ValidatorID(siteSize) {
+		if !slices.Contains(fetchers, id) && (len(n.fetches[id]) != 1 || n.fetches[id][0].Holders[0] != fetchers[0]) {
+			t.Errorf("validator %d has the fetches %v, expected one from validator %d", id, n.fetches[id], fetchers[0])
+		}
+	}
+}
+
+func TestBatchThatASiblingHoldsIsFetchedFromItAtOnce(t *testing.T) {
+	n := newSiteNetwork(nil)
+	n.allowsRepair, n.loadStart = true, time.Hour
+	payload := []byte("batch")
+	required := dataplane.BatchRequired{Hash: describeBatch(payload).Hash, Holders: []protocol.ValidatorID{siteSenderID}}
+	holder := protocol.ValidatorID(dataplane.GetHashPrefix(required.Hash) % siteSize)
+	n.handleEvent(holder, required)
+	n.handleEvent(holder, dataplane.BatchFetched{Hash: required.Hash, Encoded: payload})
+	n.advanceTime(time.Second)
+	other := (holder + 1) % siteSize
+	n.handleEvent(other, required)
+	n.advanceTime(2 * lanDelay)
+	if fetches := n.fetches[other]; len(fetches) != 1 || fetches[0].Holders[0] != holder {
+		t.Errorf("the fetches are %v, expected one from validator %d", fetches, holder)
+	}
+}
+
 func TestSiteMessagesFitOneDatagramAndAreDecoded(t *testing.T) {
 	payload := make([]byte, erasure.MaxPayloadBytes)
 	shard := encodePayload(batcherID, 1, payload).GetShard(3)
@@ -335,7 +409,7 @@ func TestSiteMessagesFitOneDatagramAndAreDecoded(t *testing.T) {
 		&dataplane.ShardMessage{Kind: dataplane.KindRelayed, Hop: dataplane.HopIntoSite, Shard: shard},
 		&dataplane.ShardMessage{Kind: dataplane.KindAssigned, Shard: shard},
 		&dataplane.SuspectList{Sequence: 9, Suspects: make([]protocol.ValidatorID, site.MaxMembers)},
-		new(dataplane.Heartbeat),
+		new(dataplane.Heartbeat), &dataplane.BatchNotice{Hash: protocol.Hash{1}, IsHeld: true},
 	} {
 		encoded := dataplane.AppendMessage(nil, expected)
 		if actual := require.Value(decoder.Decode(encoded)); !reflect.DeepEqual(actual, expected) || len(encoded) > transport.MaxPayload {

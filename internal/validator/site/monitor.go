@@ -14,9 +14,11 @@ const (
 	// unknownSiteTimeout, because handshakes follow each start.
 	SilenceTimeout, unknownSiteTimeout = 3 * HeartbeatInterval, 5 * time.Second
 
-	// Relays select the distributors evenly. One fails a window in which it passes under half of the mean, which at
-	// minShardsPerDistributor is four standard deviations. Two failures in a row exclude a change of the routes as the cause.
+	// Relays select the distributors evenly, so half of minShardsPerDistributor is four standard deviations. Two failed
+	// windows in a row exclude a change of the routes as the cause.
 	minShardsPerDistributor, minWindowDuration, maxFailedWindows = 64, 2 * HeartbeatInterval, 2
+	// A distributor that passes under a starvedShareInverse-th of the mean always fails.
+	starvedShareInverse = 16
 	// A suspicion doubles if it follows the previous one within maxSuspicionDuration.
 	minSuspicionDuration, maxSuspicionDuration = 4 * time.Second, 64 * time.Second
 )
@@ -82,7 +84,7 @@ func (m *Monitor) RecordHeartbeat(sender protocol.ValidatorID) {
 	}
 }
 
-// RecordShard takes a new shard that came in time through distributor, which may be this validator.
+// RecordShard takes a needed shard that came in time through distributor, which may be this validator.
 func (m *Monitor) RecordShard(distributor protocol.ValidatorID) {
 	if distributor == m.self {
 		m.ownPassedCount++
@@ -113,24 +115,44 @@ func (s *siblingState) isSuspect(now, silenceTimeout time.Duration) bool {
 	return s.IsRemote || s.silence > silenceTimeout || now < s.suspectedUntil
 }
 
+// computeMinCount returns the shards that each distributor must have passed, given the counts of those that are no suspects.
+// Other firms can raise chosen counts. So the measure is what a majority of the whole site reached: at most a minority
+// then fails, which relays omit without extra copies.
+func (m *Monitor) computeMinCount(counts []int, shardCount int) int {
+	memberCount := 1
+	for _, state := range m.siblings {
+		if !state.IsUnknown {
+			memberCount++
+		}
+	}
+	slices.Sort(counts)
+	minCount := shardCount / max(starvedShareInverse*len(counts), 1)
+	if index := len(counts) - (memberCount/2 + 1); index >= 0 && counts[index] >= minShardsPerDistributor/2 {
+		minCount = max(minCount, counts[index]/2)
+	}
+	return minCount
+}
+
 // finishWindow compares the distributors that are no suspects, once they have passed enough shards.
 func (m *Monitor) finishWindow(now time.Duration, distributors []protocol.ValidatorID) {
 	var compared []*siblingState
-	distributorCount, shardCount := 0, 0
+	var counts []int
+	shardCount := 0
 	for _, id := range distributors {
 		if id == m.self {
-			distributorCount, shardCount = distributorCount+1, shardCount+m.ownPassedCount
+			counts, shardCount = append(counts, m.ownPassedCount), shardCount+m.ownPassedCount
 		} else if state := m.findSibling(id); state != nil && !slices.Contains(m.suspects, id) {
 			compared = append(compared, state)
-			distributorCount, shardCount = distributorCount+1, shardCount+state.passedCount
+			counts, shardCount = append(counts, state.passedCount), shardCount+state.passedCount
 		}
 	}
-	if now-m.windowStart < minWindowDuration || shardCount < minShardsPerDistributor*distributorCount {
+	if now-m.windowStart < minWindowDuration || shardCount < minShardsPerDistributor*len(counts) {
 		return
 	}
+	minCount := m.computeMinCount(counts, shardCount)
 	for _, state := range m.siblings {
 		state.failedWindows++
-		if !slices.Contains(compared, state) || 2*state.passedCount*distributorCount >= shardCount {
+		if !slices.Contains(compared, state) || state.passedCount >= minCount {
 			state.failedWindows = 0
 		}
 		if state.failedWindows == maxFailedWindows {

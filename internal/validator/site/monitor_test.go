@@ -63,6 +63,35 @@ func TestWithholdingSiblingIsRarelyTrustedAndReturnsOnceItWorks(t *testing.T) {
 	}
 }
 
+func TestForeignShardsThroughChosenDistributorsMakeAtMostAMinoritySuspect(t *testing.T) {
+	for _, favored := range [][]validatorID{{0}, {1}, {1, 2}, {0, 1, 2}} {
+		f := newMonitorFixture()
+		for range 50 {
+			for index := range 2000 {
+				f.RecordShard(favored[index%len(favored)])
+			}
+			if suspects := f.runInterval(0); len(suspects) > 1 {
+				t.Fatalf("with extra shards through %v, the suspects are %v, expected at most one", favored, suspects)
+			}
+		}
+	}
+}
+
+func TestMajorityThatPassesNothingIsSuspect(t *testing.T) {
+	f := newMonitorFixture()
+	var suspects []validatorID
+	for range 5 {
+		f.now += HeartbeatInterval
+		for range 200 {
+			f.RecordShard(0)
+		}
+		suspects = f.ListSuspects(f.now, testDistributors, time.Hour)
+	}
+	if len(suspects) != 3 {
+		t.Errorf("the suspects are %v, expected all three siblings", suspects)
+	}
+}
+
 func TestOwnPauseMakesNoSiblingSilent(t *testing.T) {
 	f := newMonitorFixture()
 	f.runInterval(0)

@@ -1,0 +1,59 @@
+# Sites
+
+## Problem
+
+A firm runs about 33 validators, and each received and sent every transfer over the firm's uplink: 3.7 Gbit/s at 20,000 transfers/s.
+`sites-96` has twelve sites of eight behind 80 Mbit/s each. Without sites it collapsed: 7.6 to 8.1 bytes entered a site for each payload byte, and about 50,000 transfers had no outcome.
+
+## Who tells relays which members work
+
+| Option | Verdict |
+| --- | --- |
+| A bitmap of working siblings on each relayed shard | The first design, and it fits the 9 spare bytes. But with sites, one validator of 2,000 sends another a shard about every 7 s, and a bitmap that a sibling passes on is not authentic |
+| One member speaks for the site | A faulty one names all others, gets every shard and withholds them. The others then see an idle network |
+| The transport's reachability | It takes over 2 s, and among 2,000 validators finds only mass failures |
+| Suspect lists, sent only if two siblings have not yet named the suspect | It saves most lists. But a site that a firewall divides unevenly leaves members silent whose distributors stay in use |
+| **Each member broadcasts its own suspects** | Chosen. A healthy site sends nothing. With a quarter of 2,000 validators dead, each gets 1,500 small packets once, and 150 a second |
+
+A member's list decides only its own shards: a suspect distributor causes a direct copy. Omitting that distributor merely saves the copy, and a majority always stays.
+So an honest distributor remains, whose shards show the others that a faulty one passes none.
+
+## Finding a faulty sibling
+
+- Heartbeats are counted, not timed, so a validator's own pause makes nobody silent.
+- A heartbeat's round trip was rejected as the measure of distance: it waits in the data queue, so an overload would turn every sibling into a suspect. The least round trip of the transport's pings has no such queue.
+- Lateness was first measured against the broadcast's spread. A test with a sibling 400 ms late failed, because the spread starts as wide, and a slow sibling widens it. The measure is now 100 ms after the first quarter of the shards.
+- A distributor first had to pass half of the mean. Then one foreign firm could send its own shards, even cheap parity, through one member, and make all others suspects: about six copies on every uplink.
+  Now only needed shards count, and the measure is what a majority of the site reached. Passing under a sixteenth of the mean still fails.
+
+## Repairs and fetches
+
+A model had shown no gain in latency from repair through one member, so the first version repaired directly. That was wrong on a tight uplink.
+All members lack the same shards, and each asked twice, so a loss cost 16 times its size on the link that had caused it. A missing batch cost eight times.
+Now the members ask in an order that the batch selects, one base delay apart and doubling in number, and share what they get.
+
+The simulator had 48 validators in six sites behind 80 Mbit/s, 2 MB/s of payload, and faults of 15 s. Each figure is one seed, on a draft of the new rate control.
+
+| Fault | Repair bytes into a site for each payload byte: direct; shared | p99 during the fault | Drain |
+| --- | --- | --- | --- |
+| A quarter of stake is killed | 0.06; 0.01 | 3.2; 2.5 s | None |
+| A quarter withholds shards | 0.20; 0.04 | 4.1; 2.8 s | 0; 3.2 s |
+| Two whole sites are killed | 0.13; 0.00 | 2.8; 2.8 s | 21 s, and no recovery; none |
+| A halt | 0.08; 0.02 | | 15.7; 13.7 s |
+
+## Results
+
+Three runs of `sites-96` on 32 quiet cores, before the shared repair:
+
+| | Runs | Target |
+| --- | --- | --- |
+| Bytes into a site for each payload byte | 1.627; 1.636; 1.635 | 1.6 |
+| p99 while a quarter of stake is dead | 2.83; 2.87; 2.70 s | 3.5 s |
+
+Without a fault, the simulator's 1.58 bytes of messages for twelve sites are 1.20 of relayed shards, 0.15 of consensus, 0.11 of forwards, 0.10 of assignments and 0.01 of the rest.
+Forwards and assignments shrink with the number of sites. Consensus grows with their size, and would need proposals to be passed on too.
+
+With 2,000 validators in 250 sites, selecting a shard's recipients takes 2.6 µs, and rebuilding all routes 50 to 110 µs, about once a second (`go test ./internal/validator/site -bench .`, on a contended host).
+The first rebuild took 330 to 620 µs, mostly for allocations.
+
+The pacer counts LAN traffic too. A member sends an eighth of its bytes over the uplink, so eight members at the uplink's rate just fill it, and the rate needed no change.
