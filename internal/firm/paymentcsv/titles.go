@@ -16,7 +16,7 @@ import (
 
 // The grammar of docs/payments.md, "Controls". A label starts a cell, and its value ends one. Any other title is text.
 const (
-	cellStart = `(?:^#?|[,;\t|]) *`
+	cellStart = `(?:^ *#?|[,;\t|]) *`
 	// cellEnd also accepts a remark in parentheses.
 	cellEnd = ` *(?:$|[,;\t|(])`
 	// valueSeparator lets the value be in a later cell.
@@ -33,14 +33,15 @@ var (
 	// totalPattern captures the currency before the amount, the amount, and the currency after it.
 	totalPattern = regexp.MustCompile(cellStart + totalLabel + valueSeparator + `(?:\(?([A-Z]{3})\)?(?:` + valueSeparator + `)?)?(?:\p{Sc} ?)?` +
 		`(` + groupedInteger + `(?:[.,]\d+)?|\d+(?:[.,]\d+)?)(?: ?\p{Sc}| ?([A-Z]{3}))?` + cellEnd)
-	// datePattern captures the date, which may have a comma before its year.
-	datePattern           = regexp.MustCompile(cellStart + dateLabel + valueSeparator + `([^,;\t|(]+(?:, \d{4})?)`)
+	// datePattern captures the date, which may have a comma after its weekday and before its year.
+	datePattern           = regexp.MustCompile(cellStart + dateLabel + valueSeparator + `(?:(?i:mon|tue|wed|thu|fri|sat|sun)\pL*, )?([^,;\t|(]+(?:, \d{4})?)`)
 	groupedIntegerPattern = regexp.MustCompile(`^` + groupedInteger + `$`)
+	unquotedCellPattern   = regexp.MustCompile(`^\D*,\d`)
 	numberInProsePattern  = regexp.MustCompile(`^\d,[\d.,]*\d +\pL`)
 	// dateWordPattern splits a date into numbers and month abbreviations, which covers 15th, Sept and 15FEB2027.
 	dateWordPattern = regexp.MustCompile(`(?i)\d+|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`)
 
-	titleReplacer = strings.NewReplacer(`"`, "", "_", " ", "\u2019", "'")
+	titleReplacer = strings.NewReplacer(`"`, " ", "_", " ", "\u2019", "'")
 )
 
 // title is a line above the header.
@@ -57,8 +58,8 @@ func (t title) findValues(pattern *regexp.Regexp) (values [][]string) {
 		if location == nil {
 			return values
 		}
-		// The comma of "Total 1,000 employees" ends no cell.
-		if !numberInProsePattern.MatchString(text[location[1]-2:]) {
+		// The comma of "Total 1,000 employees" ends no cell, unlike the second one of "Count,2,5 January".
+		if unquotedCellPattern.MatchString(text[location[0]:]) || !numberInProsePattern.MatchString(text[location[1]-2:]) {
 			values = append(values, pattern.FindStringSubmatch(text)[1:])
 		}
 		text = text[location[1]:]

@@ -21,7 +21,7 @@ func TestLabeledTitleIsAControl(t *testing.T) {
 		"Count: 2", "count=2", "Row count,2", "RecordCount 2", "# Number of payments: 2", "Count,2,1314.50", "Acme;Payment count;2;January",
 		"Total: 1314.50", "Total 1,314.50", "TOTAL:,1314.5", `Total amount,"1,314.50 USD"`, "Total,,USD,1314.50", "Grand total (USD): 1.314,50", "control_sum=1314.50",
 		"Total: USD 1\u00a0314,50", "Total: 1\u202f314,50", "Total: 1\u2019314.50", "Total: $1,314.50", "Total: 1314.50 (2 payments)", "Total;1314.50;Count;2",
-		"Total,1314.50,2", "Payroll January,Total: 1314.50", "Account,4711,Total,1314.50",
+		"Total,1314.50,2", "Total,1314.50,2 payments", "Count,2,5 January 2027", "Payroll January,Total: 1314.50", "Account,4711,Total,1314.50",
 	} {
 		for _, lines := range listTitleVariants(title) {
 			checkReadCases(t, []readCase{
@@ -54,7 +54,7 @@ func TestAnyOtherTitleIsText(t *testing.T) {
 		"Payroll January 2027", "Studio 54 payments", "Acme 5 payments", "5 payments awaiting release", "Supplier payments Q4,3600.00", "Payments: 3",
 		"YTD payments,USD,43200.00", "Total for 31 December,3600.00", "Total YTD: 43200.00", "YTD total: 43200.00", "Subtotal: 80.00", "Account 4711 total",
 		"TotalEnergies payroll 2027", "Total Wine & More", "Total 2027 bonus payments", "Count Basie Center 2027", "Discount: 5", "Total: n/a", "Total 1,000 employees", "Checksum: 12345678",
-		"Company,Count,Total\nAcme,5,9000.00", "Payroll for 31 January 2099", "Due 2099-01-31", "Created 2099-01-09T01:00:00Z", "Payment date: next Friday",
+		`Total,"1,000 employees"`, "Company,Count,Total\nAcme,5,9000.00", "Payroll for 31 January 2099", "Due 2099-01-31", "Created 2099-01-09T01:00:00Z", "Payment date: next Friday",
 		"Payment date: 2020-01-05", "Next payment date: 2099-01-31", "From,2027-01-01,To,2027-01-31", "From,F0-1,To,F1-1,Currency,USD", `The "January run`, "sep=,",
 	} {
 		for _, lines := range listTitleVariants(title) {
@@ -69,6 +69,7 @@ func TestAnyOtherTitleIsText(t *testing.T) {
 func TestLabeledFuturePaymentDateIsRefused(t *testing.T) {
 	for _, title := range []string{
 		"Payment date: 2068-02-15", "PaymentDate,15.02.68", "Payment date: February 15th, 2068", "Pay date: 15 Sept 2068", "Acme,Value date: 15FEB2068,Page 1",
+		`Payment date,"Wednesday, February 15, 2068"`, "Value date: Wed, 15 Feb 2068",
 	} {
 		for _, lines := range listTitleVariants(title) {
 			checkReadCases(t, []readCase{{lines + majorHeader + titleTestRows, Options{}, "can mean a future date"}})
