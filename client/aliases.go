@@ -104,6 +104,7 @@ const (
 	HeaderStale              = wire.HeaderStale
 	HeaderToHeight           = wire.HeaderToHeight
 	MaxLookupIDs             = wire.MaxLookupIDs
+	MaxSearchIDs             = wire.MaxSearchIDs
 	MaxPageLength            = wire.MaxPageLength
 	MaxRequestBytes          = wire.MaxRequestBytes
 	MaxRequestTransactions   = wire.MaxRequestTransactions

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -27,6 +28,26 @@ func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids 
 	if err := request.run(ctx); err != nil {
 		return nil, err
 	}
+	c.observeLookup(result)
+	return result, nil
+}
+
+// SearchTransfers returns, for up to MaxSearchIDs IDs, the records of firm and those of the settled transfers of any other
+// firm to it. An omitted one may get a position later.
+func (c *Client) SearchTransfers(ctx context.Context, firm protocol.FirmID, ids []protocol.TransferID) (*LookupResponse, error) {
+	texts := make([]string, len(ids))
+	for index, id := range ids {
+		texts[index] = id.String()
+	}
+	result, err := getJSON[LookupResponse](ctx, c, fmt.Sprintf("/v1/firms/%d/transfers/%s", firm, strings.Join(texts, ",")), nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	c.observeLookup(result)
+	return result, nil
+}
+
+func (c *Client) observeLookup(result *LookupResponse) {
 	height := result.Height
 	for index := range result.Transfers {
 		height = max(height, result.Transfers[index].Position.Height)
@@ -34,5 +55,4 @@ func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids 
 	}
 	c.observeHeight(height)
 	c.observeLedgerTime(result.LedgerTime)
-	return result, nil
 }

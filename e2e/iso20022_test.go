@@ -98,5 +98,7 @@ func BenchmarkISO20022Routes(b *testing.B) {
 	}
 	measure("camt.052", 0, "/camt.052?account=F0-0", "", "<SubFmlyCd>FICT<", entryCount)
 	measure("camt.054", 1, "/camt.054?limit=1000", "", "<Ntry>", 1000)
-	measure("pacs.028 by TxId, without an index", 1, "", buildRequests(byTransactionID, 0, 1), settled, 1)
+	// Without a UETR, only the payer's agent tells a received payment from one that the payee has yet to send.
+	const payerAgent = "<OrgnlTxRef><DbtrAgt><FinInstnId><BICFI>DV00US00</BICFI></FinInstnId></DbtrAgt></OrgnlTxRef>"
+	measure("pacs.028 by TxId, without an index", 1, "", buildRequests(byTransactionID+payerAgent, 0, 1), settled, 1)
 }

@@ -12,7 +12,7 @@ A `MsgId` that the own message lacks gets `PDNG`, because the payment that has i
 | Skip the search if both `MsgId` and UETR match | A firm that forwards a message unchanged has both twice |
 | Require `DbtrAgt` in every request | Exact also before the other payment settles, but no standard request needs it today |
 
-**Cost.** A request about an own payment took one lookup, and now takes four more for the firm that it is addressed to, or for every firm. Without a UETR, `RtrId` or position it also needs the reference index.
+**Cost.** Without a UETR, `RtrId` or position, a request about an own payment now needs the reference index. Without a position it needs a current validator, which alone shows that no received payment matches.
 Requests that fitted two payments, and got the own one's status by convention, now get none; seven tests asserted that convention or the retry's `MsgId`.
 
 **Limit.** While the other payment has not settled, a request whose every reference is the own payment's does match exactly one payment, and gets its status.

@@ -5,6 +5,9 @@ import "github.com/dovetail-clearing/dovetail/protocol"
 // MaxLookupIDs bounds the IDs of one LookupRequest.
 const MaxLookupIDs = 4096
 
+// MaxSearchIDs is the most IDs of GET /v1/firms/{firm}/transfers/{ids}.
+const MaxSearchIDs = 8
+
 // LookupRequest is the body of POST /v1/firms/{firm}/lookup.
 type LookupRequest struct {
 	IDs []protocol.TransferID `json:"ids"`

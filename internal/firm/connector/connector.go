@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
@@ -86,6 +87,9 @@ type Connector struct {
 	// tokenReadStartTime is that of the first read of the token file since the last successful one, or nil.
 	tokenReadStartTime atomic.Pointer[time.Time]
 
+	// statusWorkers has maxStatusWorkers permits.
+	statusWorkers *semaphore.Weighted
+
 	references   *referenceIndex
 	routingTable atomic.Pointer[routingTable]
 }
@@ -97,6 +101,7 @@ func New(config Config) (_ *Connector, err error) {
 	// A refusal by one validator would not be final, because another connector may hold the same payment.
 	config.Client.CertifyRejections = true
 	c := &Connector{config: config, firm: config.Client.Firm, metrics: prometheus.NewRegistry(), budget: memoryBudget{limit: budgetBytes}}
+	c.statusWorkers = semaphore.NewWeighted(maxStatusWorkers)
 	c.logger = slog.New(slog.NewTextHandler(config.LogOutput, nil))
 	if c.budget.maxConnections, err = computeMaxConnections(len(config.Client.URLs) + len(config.Client.FallbackURLs)); err != nil {
 		return nil, err

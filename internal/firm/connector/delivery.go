@@ -52,7 +52,7 @@ func (c *Connector) readMovement(ctx context.Context, source *client.Movement, o
 // readOriginal returns a payment with only its ID if the validator does not show the original of transfer.
 func (c *Connector) readOriginal(ctx context.Context, transfer *protocol.Transfer) (*ledgerPayment, error) {
 	key := protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *transfer.ReturnOf}
-	found, err := c.readPayment(ctx, nil, key)
+	found, err := c.readPayment(ctx, nil, nil, key)
 	if found == nil {
 		found = &ledgerPayment{key: key, record: new(client.TransferRecord), description: iso20022.Description{References: buildReferences(key.ID, "")}}
 	}

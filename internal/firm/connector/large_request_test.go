@@ -19,7 +19,7 @@ func TestLargeRequestsCompleteAtAnyLatency(t *testing.T) {
 		}
 		expected := strings.TrimSuffix(strings.Repeat("ACSC, ", count), ", ")
 		delayLookup := func(request *http.Request) error {
-			if strings.HasPrefix(request.URL.Path, "/v1/transfers/") {
+			if isTransferRead(request) {
 				time.Sleep(800 * time.Millisecond)
 			}
 			return nil

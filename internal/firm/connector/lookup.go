@@ -14,10 +14,10 @@ import (
 )
 
 // lookUpPayment returns nil if the ID has no position, and is pending neither here nor at the validator.
-func (c *Connector) lookUpPayment(ctx context.Context, caller *token, id protocol.TransferID) (*client.TransferRecord, error) {
+func (c *Connector) lookUpPayment(ctx context.Context, caller *token, candidates *candidateSet, id protocol.TransferID) (*client.TransferRecord, error) {
 	// In the other order, a payment that finishes between the two steps would be in neither.
 	isOpen := c.payer.findOpenPayment(id) != nil
-	record, err := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: id})
+	record, err := c.payer.findTransfer(ctx, candidates, protocol.TransferKey{Firm: c.firm, ID: id})
 	if record == nil && isOpen {
 		return &client.TransferRecord{Status: client.StatusPending}, nil
 	}
@@ -34,7 +34,7 @@ func (c *Connector) findMessages(ctx context.Context, caller *token, key string)
 		return nil, nil
 	}
 	returnID := c.deriveMessageID(iso20022.References{MessageName: string(iso20022.KindReturn), TransactionID: key})
-	returned, err := c.readLatestAttempt(ctx, caller, protocol.TransferKey{Firm: c.firm, ID: returnID})
+	returned, err := c.readLatestAttempt(ctx, caller, nil, protocol.TransferKey{Firm: c.firm, ID: returnID})
 	if err != nil {
 		return nil, err
 	}
@@ -53,11 +53,11 @@ func (c *Connector) findPaymentByKey(call *call, key string) (found *ledgerPayme
 	defer cancel()
 	found = &ledgerPayment{key: protocol.TransferKey{Firm: c.firm, ID: c.deriveTransferID(key)}}
 	var err error
-	if found.record, err = c.lookUpPayment(ctx, call.token, found.key.ID); err != nil {
+	if found.record, err = c.lookUpPayment(ctx, call.token, nil, found.key.ID); err != nil {
 		return nil, false, convertLedgerError(err)
 	}
 	if found.record != nil && found.record.Result == protocol.ResultInsufficientFunds {
-		latest, err := c.readCurrentPayment(ctx, call.token, found.key)
+		latest, err := c.readCurrentPayment(ctx, call.token, nil, found.key)
 		if err != nil {
 			return nil, false, convertLedgerError(err)
 		}

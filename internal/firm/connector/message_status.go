@@ -11,49 +11,74 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// maxStatusWorkers bounds the transactions of status requests that are answered at the same time. Without a bound, a flood
+// would queue for payer.lookups until every request times out.
+const maxStatusWorkers = 512
+
 func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
+	workerCount := int64(min(len(message.Transactions), maxWorkersPerRequest))
+	if !c.statusWorkers.TryAcquire(workerCount) {
+		return nil, newProblem(client.CodeOverloaded, "the connector is answering %d other status requests; send it again", maxStatusWorkers)
+	}
+	defer c.statusWorkers.Release(workerCount)
+	statuses, err := c.readStatuses(call, message)
+	if err != nil {
+		return nil, convertLedgerError(err)
+	}
+	return statuses, nil
+}
+
+func (c *Connector) readStatuses(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
 	ctx := call.request.Context()
-	statuses := make([]iso20022.TransactionStatus, len(message.Transactions))
-	// A search of all firms takes a lookup for each, so it follows the requests for own payments.
-	answers := make([]ownAnswer, len(statuses))
+	statuses, answers := make([]iso20022.TransactionStatus, len(message.Transactions)), make([]ownAnswer, len(message.Transactions))
 	answerRequest := func(ctx context.Context, index int) (err error) {
-		statuses[index] = message.Transactions[index].NewStatus()
-		answers[index], err = c.answerStatusRequest(ctx, call, message.Transactions[index], &statuses[index])
+		request := message.Transactions[index]
+		statuses[index] = request.NewStatus()
+		answers[index], err = c.answerStatusRequest(ctx, call, request, &statuses[index])
 		return err
 	}
 	if err := c.payer.forEachWithTimeout(ctx, len(statuses), answerRequest); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(statuses, hasInsufficientFunds) || slices.Contains(answers, answerResubmitted) {
-		confirmErr := c.confirmRejections(ctx)
-		err := c.payer.forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
-			if !hasInsufficientFunds(statuses[index]) && answers[index] != answerResubmitted {
-				return nil
-			} else if confirmErr == nil {
-				return answerRequest(ctx, index)
-			}
-			applyOutcome(&statuses[index], newFailure(client.CodeUnavailable, "%v", confirmErr))
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
+	if !slices.ContainsFunc(statuses, hasInsufficientFunds) && !slices.Contains(answers, answerResubmitted) {
+		return statuses, nil
 	}
+	confirmErr := c.confirmRejections(ctx)
 	return statuses, c.payer.forEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
-		if answers[index] != answerCertain && answers[index] != answerResubmitted {
-			c.applyIncomingPayments(ctx, call.token, message.Transactions[index], answers[index], &statuses[index])
+		if !hasInsufficientFunds(statuses[index]) && answers[index] != answerResubmitted {
+			return nil
+		} else if confirmErr == nil {
+			return answerRequest(ctx, index)
 		}
+		applyOutcome(&statuses[index], newFailure(client.CodeUnavailable, "%v", confirmErr))
 		return nil
 	})
 }
 
+// answerStatusRequest completes status. A request that is at fault gets no code, because RJCT would read as the payment's.
+func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request *iso20022.Transaction, status *iso20022.TransactionStatus) (ownAnswer, error) {
+	if status.Reason = request.Check(); status.Reason != nil {
+		return answerCertain, nil
+	}
+	// The position of an own payment needs no search of the received ones.
+	var candidates *candidateSet
+	if !isPosition(request.Original.ClearingReference) {
+		candidates = c.readCandidates(ctx, &request.Original)
+	}
+	own, err := c.applyOwnPayments(ctx, call, request, candidates, status)
+	if err == nil && own != answerCertain && own != answerResubmitted {
+		c.applyIncomingPayments(ctx, call.token, request, candidates, own, status)
+	}
+	return own, err
+}
+
 // applyIncomingPayments completes a status from the firm's own payments, so that it is final only if exactly one own or
 // received payment matches request.
-func (c *Connector) applyIncomingPayments(ctx context.Context, caller *token, request *iso20022.Transaction, own ownAnswer, status *iso20022.TransactionStatus) {
+func (c *Connector) applyIncomingPayments(ctx context.Context, caller *token, request *iso20022.Transaction, candidates *candidateSet, own ownAnswer, status *iso20022.TransactionStatus) {
 	if own != answerFinalIfUnique && caller.rights&rightRead == 0 {
 		return
 	}
-	matches, err := c.findIncomingMatches(ctx, request)
+	matches, err := c.findIncomingMatches(ctx, request, candidates)
 	var incoming *ledgerPayment
 	if err == nil && own == answerFinalIfUnique {
 		err = c.checkNoneIsSubject(matches, &request.Original)
@@ -103,14 +128,10 @@ const (
 	answerResubmitted
 )
 
-// answerStatusRequest completes status from the firm's own payments. A request that is at fault gets no code, because
-// RJCT would read as the payment's.
-func (c *Connector) answerStatusRequest(ctx context.Context, call *call, request *iso20022.Transaction, status *iso20022.TransactionStatus) (ownAnswer, error) {
-	if status.Reason = request.Check(); status.Reason != nil {
-		return answerCertain, nil
-	}
+// applyOwnPayments completes status from the firm's own payments.
+func (c *Connector) applyOwnPayments(ctx context.Context, call *call, request *iso20022.Transaction, candidates *candidateSet, status *iso20022.TransactionStatus) (ownAnswer, error) {
 	stated := &request.Original
-	own := &search{stated: stated, caller: call.token, payers: []protocol.FirmID{c.firm}}
+	own := &search{stated: stated, caller: call.token, payers: []protocol.FirmID{c.firm}, candidates: candidates}
 	matches, err := c.findPayments(ctx, own)
 	switch {
 	case errors.Is(err, errAmbiguous) || len(matches) > 1:
@@ -233,9 +254,9 @@ func (c *Connector) findCounterparty(request *iso20022.Transaction) (_ protocol.
 }
 
 // findIncomingMatches is findPayments for the payments to this firm. One without a message gets its generated MsgId.
-func (c *Connector) findIncomingMatches(ctx context.Context, request *iso20022.Transaction) (_ []*ledgerPayment, err error) {
+func (c *Connector) findIncomingMatches(ctx context.Context, request *iso20022.Transaction, candidates *candidateSet) (_ []*ledgerPayment, err error) {
 	counterparty, isAddressed := c.findCounterparty(request)
-	incoming := &search{stated: &request.Original, payers: []protocol.FirmID{counterparty}}
+	incoming := &search{stated: &request.Original, payers: []protocol.FirmID{counterparty}, candidates: candidates}
 	if !isAddressed {
 		if incoming.payers, err = c.keyring.listFirms(ctx); err != nil {
 			return nil, err

@@ -129,7 +129,7 @@ func (c *Connector) postMessage(call *call) error {
 		return fault.writeResponse(call, report)
 	case message.Kind == iso20022.KindStatusRequest:
 		if statuses, err = c.answerStatusRequests(call, message); err != nil {
-			return convertLedgerError(err)
+			return err
 		}
 	default:
 		// Nothing below uses message, so its tree is not kept during the wait.

@@ -101,7 +101,7 @@ func (p *ledgerPayment) mayBeResubmitted() bool {
 }
 
 // readLatestAttempt is readPayment for the first ID of a message that may have been resubmitted.
-func (c *Connector) readLatestAttempt(ctx context.Context, caller *token, first protocol.TransferKey) (latest *ledgerPayment, _ error) {
+func (c *Connector) readLatestAttempt(ctx context.Context, caller *token, candidates *candidateSet, first protocol.TransferKey) (latest *ledgerPayment, _ error) {
 	for number := range maxResubmissions + 1 {
 		key := protocol.TransferKey{Firm: first.Firm, ID: c.deriveAttemptID(first.ID, number)}
 		if latest != nil && latest.deadline != 0 {
@@ -112,7 +112,7 @@ func (c *Connector) readLatestAttempt(ctx context.Context, caller *token, first 
 			}
 			latest.isPastDeadline = status.LedgerTime > latest.deadline
 		}
-		found, err := c.readPayment(ctx, caller, key)
+		found, err := c.readPayment(ctx, caller, candidates, key)
 		if latest != nil && latest.isPastDeadline && err == nil && (found == nil || found.record.Status == client.StatusPending) {
 			return latest, nil
 		}
@@ -156,14 +156,14 @@ func (p *ledgerPayment) addEarlierAttempt(rejected *ledgerPayment) {
 }
 
 // readCurrentPayment is readPayment, but returns the latest attempt of the message of which key is any attempt.
-func (c *Connector) readCurrentPayment(ctx context.Context, caller *token, key protocol.TransferKey) (*ledgerPayment, error) {
-	found, err := c.readPayment(ctx, caller, key)
+func (c *Connector) readCurrentPayment(ctx context.Context, caller *token, candidates *candidateSet, key protocol.TransferKey) (*ledgerPayment, error) {
+	found, err := c.readPayment(ctx, caller, candidates, key)
 	if found != nil && found.isUnreadable && found.record.Result == protocol.ResultInsufficientFunds {
 		// Only the message gives the first ID, from which the later attempts derive.
 		if marker, err := c.readMarker(ctx, key); marker != nil || err != nil {
 			return nil, cmp.Or(err, fmt.Errorf("payment %s is a resubmission, and this connector lacks the earlier encryption key that finds its later attempts", key.ID))
 		}
-		return c.readLatestAttempt(ctx, caller, key)
+		return c.readLatestAttempt(ctx, caller, candidates, key)
 	}
 	if found == nil || key.Firm != c.firm || found.description.MessageID == "" {
 		return found, err
@@ -172,7 +172,7 @@ func (c *Connector) readCurrentPayment(ctx context.Context, caller *token, key p
 	if firstID == key.ID && found.record.Result != protocol.ResultInsufficientFunds || !c.isAttemptOf(firstID, key.ID) {
 		return found, nil
 	}
-	return c.readLatestAttempt(ctx, caller, protocol.TransferKey{Firm: c.firm, ID: firstID})
+	return c.readLatestAttempt(ctx, caller, candidates, protocol.TransferKey{Firm: c.firm, ID: firstID})
 }
 
 // hasEarlierRejection reports whether the result is a rejection for insufficient funds that may precede the request.
@@ -206,7 +206,7 @@ func (c *Connector) applyLatestAttempts(ctx context.Context, paid *submission) {
 		submitted, err := rejected[index], confirmErr
 		var latest *ledgerPayment
 		if err == nil {
-			latest, err = c.readLatestAttempt(ctx, nil, protocol.TransferKey{Firm: c.firm, ID: submitted.firstID})
+			latest, err = c.readLatestAttempt(ctx, nil, nil, protocol.TransferKey{Firm: c.firm, ID: submitted.firstID})
 		}
 		if err != nil {
 			submitted.result = newFailure(client.CodeUnavailable, "%v", err)

@@ -77,11 +77,11 @@ func describeTransfer(transfer *protocol.Transfer, payload *content) iso20022.De
 
 // readPayment returns nil if key is neither a payment of this firm nor a settled one to it. caller, unless nil, must
 // have the account of a payment of this firm.
-func (c *Connector) readPayment(ctx context.Context, caller *token, key protocol.TransferKey) (_ *ledgerPayment, err error) {
+func (c *Connector) readPayment(ctx context.Context, caller *token, candidates *candidateSet, key protocol.TransferKey) (_ *ledgerPayment, err error) {
 	found := &ledgerPayment{key: key}
 	if key.Firm == c.firm && caller != nil {
-		found.record, err = c.lookUpPayment(ctx, caller, key.ID)
-	} else if found.record, err = c.payer.lookUpTransfer(ctx, key); client.GetCode(err) == client.CodeForbidden {
+		found.record, err = c.lookUpPayment(ctx, caller, candidates, key.ID)
+	} else if found.record, err = c.payer.findTransfer(ctx, candidates, key); client.GetCode(err) == client.CodeForbidden {
 		return nil, nil // A validator hides every transfer of another firm that has not paid this one.
 	}
 	if err != nil || found.record == nil {
@@ -203,6 +203,8 @@ type search struct {
 	caller *token
 	// payers has the firms whose payments count.
 	payers []protocol.FirmID
+	// candidates is read by findPayments if it is nil and there are several payers.
+	candidates *candidateSet
 	// conflict is set to a payment that has the transfer ID of stated, and contradicts it.
 	conflict *ledgerPayment
 }
@@ -210,14 +212,17 @@ type search struct {
 // findPayments returns each payment, at its latest attempt, that contradicts no stated reference. Only if there is none
 // of the stated message does it return those of another, which the caller must tell by ledgerPayment.isOfOtherMessage.
 func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayment, error) {
-	stated, derivedID := s.stated, c.deriveMessageID(s.stated.References)
-	ids := []protocol.TransferID{derivedID}
-	if id := (protocol.TransferID{}); id.UnmarshalText([]byte(stated.TransactionID)) == nil && formatShortID(id) == stated.TransactionID {
-		ids = append(ids, id)
+	stated, ids := s.stated, c.listStatedIDs(s.stated)
+	derivedID := ids[0]
+	if s.candidates == nil && len(s.payers) > 1 {
+		s.candidates = c.readCandidates(ctx, stated)
 	}
 	var keys []protocol.TransferKey
 	for _, payer := range s.payers {
-		for _, id := range slices.Compact(ids) {
+		if payer != c.firm && s.candidates.excludesPayer(payer) {
+			continue
+		}
+		for _, id := range ids {
 			keys = append(keys, protocol.TransferKey{Firm: payer, ID: id})
 		}
 	}
@@ -301,7 +306,7 @@ func (c *Connector) readMatches(ctx context.Context, s *search, keys []protocol.
 			if key.ID == derivedID {
 				read = c.readLatestAttempt
 			}
-			found, err := read(ctx, s.caller, key)
+			found, err := read(ctx, s.caller, s.candidates, key)
 			if found == nil {
 				return err
 			}

@@ -37,7 +37,7 @@ func (f *fixture) listRouteExamples() (examples []routeExample) {
 		"/v1/transactions": encodeBody(append(invalid, f.sign(farExpiry, transfer))...),
 		lookupPath:         fmt.Sprintf(`{"ids": [%q]}`, transfer.ID),
 	}
-	parameters := strings.NewReplacer("accounts/{id}", "accounts/F0-1", "{id}", transfer.ID.String(), "{firm}", "0", "{height}", "1", "{index}", "0", "{epoch}", "0")
+	parameters := strings.NewReplacer("accounts/{id}", "accounts/F0-1", "{id}", transfer.ID.String(), "{ids}", transfer.ID.String(), "{firm}", "0", "{height}", "1", "{index}", "0", "{epoch}", "0")
 	member := f.connectTLS(f.secrets.Firms[0].Access)
 	for _, route := range append(listRoutes(), newConsoleRoute()) {
 		example := routeExample{route, parameters.Replace(route.path), bodies[route.path]}

@@ -20,7 +20,8 @@ type trustingPeers struct{ ledger.HistoryPeers }
 
 func (trustingPeers) VerifyCertificate(*protocol.CertifiedBlock) error { return nil }
 
-func TestUnapprovedGroupDoesNotRevealAnIDWhileTheArchiveIsDown(t *testing.T) {
+// newArchiveOutageFixture returns the ID of a transfer of firm 1 that only the lost archive has.
+func newArchiveOutageFixture(t *testing.T) (*fixture, protocol.TransferID) {
 	f, directory := newFixture(t), t.TempDir()
 	config := &archive.Config{Directory: "/archive", KeyFile: filepath.Join(directory, "key"), LocalBlocks: 16}
 	f.check(f.disk.MakeDirectory(config.Directory))
@@ -40,8 +41,12 @@ func TestUnapprovedGroupDoesNotRevealAnIDWhileTheArchiveIsDown(t *testing.T) {
 	for _, path := range f.disk.ListFiles(config.Directory) {
 		f.check(f.disk.Remove(path))
 	}
+	return f, used.EntryKey(0).ID
+}
 
-	answer := f.probeID(used.EntryKey(0).ID, f.newID())
+func TestUnapprovedGroupDoesNotRevealAnIDWhileTheArchiveIsDown(t *testing.T) {
+	f, usedID := newArchiveOutageFixture(t)
+	answer := f.probeID(usedID, f.newID())
 	expectEqual(t, "status for an archived ID", answer[:3], "503")
 	expectEqual(t, "answer for an unused ID", f.probeID(f.newID(), f.newID()), answer)
 }

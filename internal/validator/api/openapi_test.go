@@ -73,7 +73,7 @@ func TestDocumentListsEveryResult(t *testing.T) {
 
 // fillPath returns a path of route that names firm 0's transfer id, or another object that exists at height 1.
 func fillPath(route route, id protocol.TransferID) string {
-	return strings.NewReplacer("accounts/{id}", "accounts/F0-1", "{firm}", "0", "{id}", id.String(), "{height}", "1", "{index}", "0", "{epoch}", "1").Replace(route.path)
+	return strings.NewReplacer("accounts/{id}", "accounts/F0-1", "{firm}", "0", "{id}", id.String(), "{ids}", id.String(), "{height}", "1", "{index}", "0", "{epoch}", "1").Replace(route.path)
 }
 
 func TestEveryRouteAnswersAsDocumented(t *testing.T) {

@@ -62,6 +62,7 @@ func listRoutes() []route {
 		{get, "/v1/accounts/{id}/statement", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time", "format"}, (*Server).getStatement},
 		{get, feedPath, members, gateAlways, []string{"cursor", "from_height", "limit", "wait_ms"}, (*Server).getFeed},
 		{post, lookupPath, members, gateAlways, nil, (*Server).lookUpTransfers},
+		{get, searchPath, members, gateAlways, nil, (*Server).searchTransfers},
 		{get, "/v1/firms/{firm}/accounts", members, gateAlways, []string{"from", "limit"}, (*Server).listAccounts},
 		{get, "/v1/firms/{firm}/rejections", members, gateAlways, []string{"cursor", "from_height", "limit"}, (*Server).listRejections},
 		{get, "/v1/firms/{firm}/report", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time"}, (*Server).getReport},

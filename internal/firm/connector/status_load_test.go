@@ -1,0 +1,91 @@
+package connector
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func isTransferRead(request *http.Request) bool {
+	return strings.Contains(request.URL.Path, "/transfers/")
+}
+
+func TestStatusRequestReadsAllFirmsInOneLookup(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var readCount atomic.Int64
+		countReads := func(request *http.Request) error {
+			if isTransferRead(request) {
+				readCount.Add(1)
+			}
+			return nil
+		}
+		payer, payee := f.newInterceptedConnector(0, countReads), f.newInterceptedConnector(1, countReads)
+		payer.requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		time.Sleep(time.Second)
+		// The payee's second read shows that it has no pending payment with the UETR.
+		for asking, expectedCount := range map[*testConnector]int64{payer: 1, payee: 2} {
+			readCount.Store(0)
+			asking.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("M1")+formatOriginal(1, 1)), "ACSC")
+			if readCount.Load() != expectedCount {
+				f.Errorf("the status request of firm %d took %d reads, expected %d", asking.firm, readCount.Load(), expectedCount)
+			}
+		}
+	})
+}
+
+// releasedRoutesTransport is a validator without the route of client.SearchTransfers.
+type releasedRoutesTransport struct{ http.RoundTripper }
+
+func (t releasedRoutesTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !isTransferRead(request) || !strings.HasPrefix(request.URL.Path, "/v1/firms/") {
+		return t.RoundTripper.RoundTrip(request)
+	}
+	unknown := request.Clone(request.Context())
+	unknown.URL.Path = "/v1/unknown"
+	return t.RoundTripper.RoundTrip(unknown)
+}
+
+func TestStatusRequestSearchesAValidatorWithoutTheSearchRoute(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		time.Sleep(time.Second)
+		config := f.buildClientConfig(1, 1)
+		config.HTTPClient = &http.Client{Transport: releasedRoutesTransport{config.HTTPClient.Transport}}
+		f.newConnectorWith(config).requireStatuses(buildPlainStatusRequest(buildOriginalGroup("M1")+formatOriginal(1, 1)), "ACSC")
+	})
+}
+
+func TestExcessStatusRequestIsRefusedAndTheOthersAreAnswered(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		unblocked := make(chan struct{})
+		payer := f.newInterceptedConnector(0, func(request *http.Request) error {
+			if isTransferRead(request) {
+				<-unblocked
+			}
+			return nil
+		})
+		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		request := buildPlainStatusRequest(formatOriginal(1, 1))
+		var callers sync.WaitGroup
+		var settledCount atomic.Int64
+		for range maxStatusWorkers {
+			callers.Go(func() {
+				if strings.Contains(payer.sendRequest("/v1/iso20022", request).Body.String(), "ACSC") {
+					settledCount.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		time.AfterFunc(time.Second, func() { close(unblocked) })
+		excess := payer.sendRequest("/v1/iso20022", request)
+		callers.Wait()
+		if excess.Code != http.StatusServiceUnavailable || !strings.Contains(excess.Body.String(), "overloaded") || settledCount.Load() != maxStatusWorkers {
+			f.Errorf("%d requests got ACSC, and the excess one %d %s; expected %d and overloaded", settledCount.Load(), excess.Code, excess.Body, maxStatusWorkers)
+		}
+		payer.requireStatuses(request, "ACSC")
+	})
+}

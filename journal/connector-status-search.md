@@ -1,0 +1,19 @@
+# One read for a status request
+
+**Problem.** A pacs.028 read four keys for each firm, because a payee knows neither the payer nor which attempt settled: 237 requests with 60 firms. Once a final status needed a unique match,
+the firm's own payments cost the same. All open requests shared one queue of lookups, so at three times the capacity of 45/s each reached its timeout, and none was answered.
+On a validator with an archive, each refused key also read a decoy from the archive.
+
+| Option | Result |
+| --- | --- |
+| An index of received IDs in the connector | Bounded to recent payments, and empty after a start |
+| A mode of `POST /v1/firms/{firm}/lookup` | Takes one of the firm's 64 permits for feeds and statements |
+| **`GET /v1/firms/{firm}/transfers/{ids}`** | Chosen. The validator tests all firms' keys in one pass over its index, and reads only the used ones |
+
+An own record with a position never changes, so it needs no second read. An own ID without one may be pending, and is read singly. So a received payment takes two reads.
+A validator without the route gets the single reads.
+
+**Concealment.** An error of the archive must not show that another firm has used an ID, so a search reads one decoy. The validator's own firm can export every block, and gets none.
+Its status requests for recent payments therefore do not depend on the archive.
+
+**Overload.** At most 512 transactions are answered at a time, and the next request is refused at once. The queue for lookups is then short enough that every admitted request ends.
