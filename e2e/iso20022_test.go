@@ -64,6 +64,10 @@ func BenchmarkISO20022Routes(b *testing.B) {
 		}
 		startTime, startCPUTime := time.Now(), readCPUTime(process.PID)
 		response, err := newConnectorCaller(process).sendRequest(method, "/v1/iso20022"+path, body)
+		// A request waits only a few seconds for the reference index.
+		for bytes.Contains(response, []byte("still indexing")) {
+			response, err = newConnectorCaller(process).sendRequest(method, "/v1/iso20022"+path, body)
+		}
 		if count := bytes.Count(response, []byte(marker)); count != expectedCount {
 			b.Errorf("%s: the response has %q %d times, expected %d; error %v: %.300s", name, marker, count, expectedCount, err, response[max(0, len(response)-300):])
 		}
