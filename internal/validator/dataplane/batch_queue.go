@@ -219,19 +219,16 @@ func (q *batchQueue) hasBacklog() bool {
 	return len(q.lost) > 0 || q.getByteCount() >= minBatchBytes && q.now-q.queue.GetOldestTime() > q.stretchTimeout(q.computeFillTime())
 }
 
-// dropExpired drops the forwards that have waited for over forwardTimeout, and returns the expired submissions.
-func (q *batchQueue) dropExpired(forwardTimeout time.Duration) (expired []*Transaction) {
+// dropLateForwards drops those that have waited for over timeout.
+func (q *batchQueue) dropLateForwards(timeout time.Duration) {
+	isLate := func(item *queueItem) bool {
+		return item != nil && !item.Value.IsVerified && q.chain.computeSendingTime(q.now, item.EnqueueTime) > timeout
+	}
 	for _, flow := range slices.Collect(q.queue.ListBacklogged()) {
-		for item := flow.Peek(); item != nil; item = flow.Peek() {
-			if item.Value.IsVerified && item.Value.Expiry <= q.chain.estimateLedgerTime(q.now) {
-				expired = append(expired, item.Value.Transaction)
-			} else if item.Value.IsVerified || q.chain.computeSendingTime(q.now, item.EnqueueTime) <= forwardTimeout {
-				break
-			}
-			q.removeTransaction(item.Value.Fingerprint)
+		for isLate(flow.Peek()) {
+			q.removeTransaction(flow.Peek().Value.Fingerprint)
 		}
 	}
-	return expired
 }
 
 // updateLimit takes the rate at which the queue is sent. During a halt nothing is sent and refusals only cause

@@ -24,16 +24,14 @@ func TestBatchQueueServesAQuietFirmBeforeABacklog(t *testing.T) {
 
 func TestBatchQueueDropsLateForwardsAndKeepsSubmissions(t *testing.T) {
 	q := newBatchQueue(newTestEnvironment(4, 1))
-	forwarded, both, expiring := newTestTransaction(1, 1, 10), newTestTransaction(2, 1, 10), newTestTransaction(3, 2, 10)
-	expiring.Expiry = 0
+	forwarded, both := newTestTransaction(1, 1, 10), newTestTransaction(2, 1, 10)
 	q.pushForward(forwarded, q.findPeer(1))
 	q.pushForward(both, q.findPeer(1))
 	q.pushSubmission(both)
-	q.pushSubmission(expiring)
 	q.now += 2 * time.Second
-	expired := q.dropExpired(time.Second)
-	if !slices.Equal(expired, []*Transaction{expiring}) || q.hasTransaction(1) || !q.hasTransaction(2) || q.hasForwards() {
-		t.Errorf("%d expired and %d bytes remain, expected only the unexpired submission to remain", len(expired), q.getByteCount())
+	q.dropLateForwards(time.Second)
+	if q.hasTransaction(1) || !q.hasTransaction(2) || q.hasForwards() {
+		t.Errorf("%d bytes remain, expected only the submission", q.getByteCount())
 	}
 }
 

@@ -141,3 +141,21 @@ func TestSenderDefersWhatASiblingOwnsOnceAPartitionBetweenThemHeals(t *testing.T
 		t.Errorf("the batch has %d transactions, expected the %d that this validator owns", len(transactions), count/2)
 	}
 }
+
+func TestExpiredBacklogDelaysNoValidTransfer(t *testing.T) {
+	const expiredCount, validFingerprint = 10_000, 20_001
+	c := newTestCore(8, 2)
+	c.runMaintenance(5*time.Second, true, nil)
+	// A valid transfer heads the queue, and another the deferrals, so the expired ones are at the head of neither.
+	c.shares.recordActivity(c.findPeer(1))
+	c.handleSubmission(newTestTransaction(validFingerprint, 0, 500))
+	c.handleSubmission(newTestTransaction(validFingerprint+1, 0, 500))
+	for fingerprint := range uint64(expiredCount) {
+		transaction := newTestTransaction(fingerprint+1, 0, 500)
+		transaction.Expiry = protocol.Time((10 * time.Second).Milliseconds())
+		c.handleSubmission(transaction)
+	}
+	if c.runMaintenance(10*time.Second, true, nil); c.countUnsentBytes() != 2*500 || len(c.submissions.byFingerprint) != 2 {
+		t.Errorf("%d bytes of %d submissions wait, expected only the two valid ones", c.countUnsentBytes(), len(c.submissions.byFingerprint))
+	}
+}

@@ -128,9 +128,7 @@ func (c *Core) maintainRouting() {
 	for _, transaction := range c.deferred.release(c.computeReleaseRoom, c.chain.getDeferralTime(c.now)) {
 		c.queue.pushSubmission(transaction)
 	}
-	for _, transaction := range c.queue.dropExpired(timeout - baseDelay) {
-		c.submissions.remove(c.submissions.find(transaction.Fingerprint))
-	}
+	c.queue.dropLateForwards(timeout - baseDelay)
 	c.routeQueue()
 }
 

@@ -23,7 +23,7 @@ func (c *Core) startSweep() {
 		return
 	}
 	var obsolete []protocol.Hash
-	check := CheckObsolete{Transactions: c.listOldForwards()}
+	check := CheckObsolete{Transactions: c.sweepSubmissions()}
 	for _, held := range c.store.listHeld() {
 		passedCount, age := c.chain.head.Height-held.arrivalHeight, c.now-held.arrivalTime
 		blockLimit, ageLimit := uint64(maxBatchBlocks), maxBatchAge
@@ -47,29 +47,41 @@ func (c *Core) startSweep() {
 	}
 }
 
-// listOldForwards returns the submissions that have long waited to be forwarded, or for their batcher. That drops what can take
-// no position, such as a transaction that catch-up has certified, and this would look like a missed deadline.
-func (c *Core) listOldForwards() (transactions []*Transaction) {
-	if !c.submissions.hasUnbatched() || c.isSender || c.chain.isBlockOverdue(c.now) {
+// sweepSubmissions removes the expired ones that are in no batch, and returns those that have long waited to be forwarded, or for
+// their batcher. That drops what can take no position, such as what catch-up has certified, and this would look like a missed deadline.
+func (c *Core) sweepSubmissions() (oldForwards []*Transaction) {
+	if !c.submissions.hasUnbatched() {
 		return nil
 	}
+	var expired []*Transaction
+	ledgerTime, isForwarding := c.chain.estimateLedgerTime(c.now), !c.isSender && !c.chain.isBlockOverdue(c.now)
 	for _, s := range c.submissions.byFingerprint {
-		if !s.isBatched && c.now-s.acceptTime >= sweepInterval {
-			transactions = append(transactions, s.Transaction)
+		switch {
+		case s.isBatched:
+		case s.Expiry <= ledgerTime:
+			expired = append(expired, s.Transaction)
+		case isForwarding && c.now-s.acceptTime >= sweepInterval:
+			oldForwards = append(oldForwards, s.Transaction)
 		}
 	}
-	slices.SortFunc(transactions, func(a, b *Transaction) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
-	return transactions
+	c.removeUnbatched(expired)
+	return oldForwards
 }
 
-func (c *Core) finishSweep(obsolete ObsoleteFound) {
-	c.nextSweepTime = c.now + sweepInterval
-	c.evictBatches(obsolete.Batches)
-	for _, transaction := range obsolete.Transactions {
+func (c *Core) removeUnbatched(transactions []*Transaction) {
+	// The order of a map must not reach the queues, or equal seeds would give different runs.
+	slices.SortFunc(transactions, func(a, b *Transaction) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
+	for _, transaction := range transactions {
 		if s := c.submissions.find(transaction.Fingerprint); s != nil && !s.isBatched {
 			c.queue.removeTransaction(s.Fingerprint)
 			c.deferred.removeTransaction(s.Fingerprint)
 			c.submissions.remove(s)
 		}
 	}
+}
+
+func (c *Core) finishSweep(obsolete ObsoleteFound) {
+	c.nextSweepTime = c.now + sweepInterval
+	c.evictBatches(obsolete.Batches)
+	c.removeUnbatched(obsolete.Transactions)
 }
