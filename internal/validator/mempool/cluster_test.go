@@ -42,6 +42,8 @@ type cluster struct {
 	// servedBatches are those that the faulty validator gives to anyone who asks.
 	servedBatches map[protocol.Hash][]byte
 	lastID        uint64
+	// discardHook, unless it is nil, runs when a validator releases disk space.
+	discardHook   atomic.Pointer[func(protocol.ValidatorID)]
 	lagBlockCount atomic.Uint64
 	// certifiedCounts counts the copies of each transaction in certified batches.
 	certifiedCounts map[protocol.TransferKey]int
@@ -75,7 +77,7 @@ func (c *cluster) startFetcher(id protocol.ValidatorID) *catchup.Fetcher {
 
 func (c *cluster) startValidator(id protocol.ValidatorID) {
 	logger, keys := slog.New(slog.DiscardHandler), c.secrets.Validators[id]
-	opened := require.Value(ledger.Open(vfs.OS{}, filepath.Join(c.t.TempDir(), "data"), c.secrets.Genesis, logger))
+	opened := require.Value(ledger.Open(observedFS{FS: vfs.OS{}, onDiscard: func() { c.onDiscard(id) }}, filepath.Join(c.t.TempDir(), "data"), c.secrets.Genesis, logger))
 	c.t.Cleanup(func() { require.NoError(c.t, opened.Close()) })
 	pool := mempool.New(mempool.Config{Messenger: c.Transports[id], Fetcher: c.startFetcher(id), Ledger: opened, GetLag: c.lagBlockCount.Load, GetLinkRate: c.Transports[id].GetSendRate, Logger: logger})
 	c.t.Cleanup(pool.Close)
