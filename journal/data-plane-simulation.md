@@ -8,7 +8,8 @@ written by a model that wrote none of the data plane.
 
 ## Method
 
-`internal/validator/dataplane/simulation` runs the production `dataplane.Core` and `catchup.Core`. The rest is a model:
+The figures of this page are from the simulator's first form. [joint-simulator.md](joint-simulator.md) describes what replaced its links and its consensus.
+It ran the production `dataplane.Core` and `catchup.Core`, and the rest was a model:
 
 | Part | Model | What it omits |
 | --- | --- | --- |

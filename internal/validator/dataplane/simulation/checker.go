@@ -140,6 +140,9 @@ func (s *simulator) recordSecond() {
 	row.BusyShare = (busyTime - s.busyTime).Seconds() / s.CoresPerHost / float64(len(s.hosts))
 	s.result.DroppedVoteCount += row.DroppedVoteCount
 	s.totals, s.busyTime = totals, busyTime
+	if s.Progress != nil {
+		fmt.Fprint(s.Progress, s.result.formatSecond(int(s.now/time.Second)-1))
+	}
 }
 
 // sumCounters returns the cumulative values of the timeline's counters, and the hosts' CPU time.

@@ -15,6 +15,7 @@ var (
 	studyMegabits      = flag.Float64("megabits", 0, "rate of the shared links in TestStudyHalt, or 0 for that of the study")
 	studyDuration      = flag.Duration("duration", 0, "end TestStudyHalt at this time, without waiting for the last outcomes")
 	studiesSites       = flag.Bool("sites", false, "make each firm a site in TestStudyHalt")
+	printsProgress     = flag.Bool("progress", false, "print each second of TestStudyHalt as it ends")
 	studyRoundInterval = flag.Duration("round-interval", 0, "round interval in TestStudyHalt, or 0 for 2 s")
 )
 
@@ -92,6 +93,10 @@ func TestStudyHalt(t *testing.T) {
 				network.FirmMegabits = cmp.Or(*studyMegabits, network.FirmMegabits)
 			} else {
 				network.HostMegabits = cmp.Or(*studyMegabits, network.HostMegabits)
+			}
+			if *printsProgress {
+				scenario.Progress = t.Output()
+				fmt.Fprint(scenario.Progress, timelineHeader)
 			}
 			result := Run(scenario)
 			if *printsTimeline {

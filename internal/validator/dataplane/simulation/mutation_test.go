@@ -18,7 +18,11 @@ var controls = []struct {
 }{
 	{
 		"window", "window.go", "if w.isSilent() || float64(w.totalCharge) >= w.computeSize() {", "if false {",
-		"TestRetriesDuringAHaltAreBroadcastAboutOnce", CheckBoundedFlight,
+		"TestFlightIsBoundedBeforeABlockIsOverdue", CheckBoundedFlight,
+	},
+	{
+		"late_round", "chain.go", "return now > c.getOverdueTime()", "return false",
+		"TestVotesHaveTheSharedLinksAfterAHeal", CheckUsualLatency,
 	},
 	{
 		"admission", "batch_queue.go", "if flow.Len() == 0 ||", "if true ||",
@@ -49,7 +53,7 @@ var controls = []struct {
 		"TestWorkShrinksWhileTheCPUIsShort", CheckUsualLatency,
 	},
 	{
-		"relay_health", "relays.go", "relay != s.self && !isSilent && !state.hasMissedShard", "relay != s.self && (true || isSilent)",
+		"relay_health", "relays.go", "relay != s.self && !isSilent && !state.hasMissedShard", "relay != s.self && (true || isSilent || state.hasMissedShard)",
 		"TestLatencyReturnsToBaselineWhileMostRelaysAreDown", CheckUsualLatency,
 	},
 	{

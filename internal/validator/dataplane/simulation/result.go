@@ -132,19 +132,26 @@ func (r *Result) ComputeResumptionTime(faultEnd time.Duration) time.Duration {
 	return unresolved
 }
 
+const timelineHeader = "second offered certified   p99 height cpu% unvalidated capacity   load   rate  flight quorum  base delivery unlisted senders  waiting lagging  dropped fetched retried   sent  pacer lost_votes periods\n"
+
 // FormatTimeline returns a table with a row for each second. Bytes are in thousands, and times in milliseconds.
 func (r *Result) FormatTimeline() string {
 	var table strings.Builder
-	table.WriteString("second offered certified   p99 height cpu% unvalidated capacity   load   rate  flight quorum  base delivery unlisted senders  waiting lagging  dropped fetched retried   sent  pacer lost_votes periods\n")
-	for index, row := range r.Timeline {
-		s := &row.Sender
-		fmt.Fprintf(&table, "%6d %7d %9d %5d %6d %4.0f %11d %8.0f %6.0f %6.0f %7d %6d %5d %8.2f %8d %7d %8d %7d %8d %7d %7d %6d %6d %10d %7d\n",
-			index, row.OfferedCount, row.CertifiedCount, row.P99.Milliseconds(), row.Height, 100*row.BusyShare, row.UnvalidatedBytes/1000,
-			s.Capacity/1000, s.Load/1000, s.OwnRate/1000, s.FlightBytes/1000, s.QuorumDelay.Milliseconds(), s.BaseDelay.Milliseconds(), s.DeliveryRatio, s.UnlistedBytes/1000,
-			row.SenderCount, row.WaitingBytes/1000, row.LaggingCount, row.DroppedPacketCount, row.FetchedBatchCount, row.RetriedTransferCount,
-			row.SentBytes/1000, row.SendRate/1000, row.DroppedVoteCount, row.ExtraPeriodCount)
+	table.WriteString(timelineHeader)
+	for index := range r.Timeline {
+		table.WriteString(r.formatSecond(index))
 	}
 	return table.String()
+}
+
+func (r *Result) formatSecond(index int) string {
+	row := &r.Timeline[index]
+	s := &row.Sender
+	return fmt.Sprintf("%6d %7d %9d %5d %6d %4.0f %11d %8.0f %6.0f %6.0f %7d %6d %5d %8.2f %8d %7d %8d %7d %8d %7d %7d %6d %6d %10d %7d\n",
+		index, row.OfferedCount, row.CertifiedCount, row.P99.Milliseconds(), row.Height, 100*row.BusyShare, row.UnvalidatedBytes/1000,
+		s.Capacity/1000, s.Load/1000, s.OwnRate/1000, s.FlightBytes/1000, s.QuorumDelay.Milliseconds(), s.BaseDelay.Milliseconds(), s.DeliveryRatio, s.UnlistedBytes/1000,
+		row.SenderCount, row.WaitingBytes/1000, row.LaggingCount, row.DroppedPacketCount, row.FetchedBatchCount, row.RetriedTransferCount,
+		row.SentBytes/1000, row.SendRate/1000, row.DroppedVoteCount, row.ExtraPeriodCount)
 }
 
 // FormatSummary returns the totals of the run in one line.

@@ -1,9 +1,10 @@
 // Package simulation runs the production consensus.Core, dataplane.Core, catchup.Core and transport.Scheduler of many
 // validators in virtual time, from a seed, under CPU and link budgets. Cryptography, the ledger and the clients are models.
-// journal/data-plane-simulation.md has the method and its limits.
+// journal/joint-simulator.md has the method and its limits.
 package simulation
 
 import (
+	"io"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -30,6 +31,8 @@ type Scenario struct {
 	TransferBytes int
 	// Step is the least delay of a packet, and a multiple of 5 ms. A longer one runs faster.
 	Step time.Duration
+	// Progress, unless it is nil, receives each row of the timeline as it ends, without the offered count and the p99.
+	Progress io.Writer
 	// ThreadCount threads run the hosts.
 	ThreadCount int
 	// OmitsUnusedEntries saves the memory of the entry index in validators that are neither gateways nor batchers.
