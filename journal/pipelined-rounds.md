@@ -16,6 +16,17 @@ is from a transfer's arrival at the proposers, so it lacks the data plane. "Sile
 | Silent runners-up | 557 / 248 | 870 / 279 | 704 / 249 | 1578 / 635 | 2427 / 862 | 2014 / 736 | 102, 187 |
 | Start on a committee quorum, and prepare early | 557 / 248 | 737 / 248 | 681 / 248 | 1326 / 380 | 2144 / 502 | 1749 / 471 | 101, 187 |
 
+Without the early prepare, the start on a committee quorum is worse under jitter than no change: 1840 / 434, because blocks then queue for the prepare phase.
+
+In the lab, with the `instant` scenarios' links, 12 validators, 400 transfers/s and 5 cores of a heavily loaded host. Each cell has two runs of p50 / p99 / interval; the host's load differed between them.
+
+| Links | Before | After |
+| --- | --- | --- |
+| WAN | 1003 / 1603 / 389; 817 / 1340 / 323 | 874 / 1219 / 250; 691 / 1383 / 249 |
+| Jitter | 1894 / 2577 / 752; 1862 / 2773 / 748 | 1825 / 2406 / 494; 1727 / 2542 / 452 |
+
+The intervals follow the simulator. The p99s miss the targets of 0.8 s and 2.0 s, and on that host they say little. The builds also differ in other changes.
+
 ## What the first design missed
 
 It extended the restart fence to `(R+2, 0)`, for the early prepare. A state search of prepares, commits and timeouts found that enough. Rewriting the fence's argument found two more gaps,
@@ -31,12 +42,26 @@ At first every round of version 5 was pipelined. With 2 s rounds on simulated ho
 181 committee votes a round instead of 69, and 10 s a block instead of 3. A start of the whole network also lost period 0 of four rounds instead of two. Long intervals gain nothing from the overlap,
 so it applies below 1 s. The header has the interval, so validators agree on the fence. A validator that is short of CPU time does not start on a committee quorum.
 
+**Open: saturated links at a short interval.** With 250 ms rounds on simulated hosts that take 200 µs for a packet, the interval stays about 360 ms, but a block takes about 690 ms instead of 450 ms from its build
+to its application. At 400 µs it takes 1.9 s instead of 1.3 s. The start on a committee quorum causes it: without that start the old figures return, and without the early step 1 they mostly do not.
+Starting the third round only on a lock of the first changed nothing. The CPU check does not see such a queue, so the interval must suit the links.
+
 The first round of an epoch needs no exception: its seed is fixed from the middle of the epoch before.
 
 ## Cheaper votes
 
 A stake vote carries its y coordinate beside the compressed signature. Replacing the signature by its uncompressed form has the same size, but evidence and certificates would need two
 representations, and here a wrong value only costs the old decompression.
+
+`BenchmarkRound`, in CPU ms for a round among 2,000 validators without packets and syncs, in two runs on a loaded host. It measures the y coordinate, the batch of committee signatures and the
+cached key sums together.
+
+| Role | Before | After |
+| --- | --- | --- |
+| Ordinary | 24.3; 21.8 | 20.8; 18.5 |
+| Aggregator | 128; 122 | 38; 38 |
+
+The largest remaining cost of an ordinary validator is about 50 VRF proofs, which cannot be batched.
 
 ## A slow disk wrote each failed period twice
 
