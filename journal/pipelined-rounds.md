@@ -18,14 +18,15 @@ is from a transfer's arrival at the proposers, so it lacks the data plane. "Sile
 
 Without the early prepare, the start on a committee quorum is worse under jitter than no change: 1840 / 434, because blocks then queue for the prepare phase.
 
-In the lab, with the `instant` scenarios' links, 12 validators, 400 transfers/s and 5 cores of a heavily loaded host. Each cell has two runs of p50 / p99 / interval; the host's load differed between them.
+In the lab, on 32 quiet cores, with three alternating runs of 30 s. The later commit also has other changes.
 
-| Links | Before | After |
-| --- | --- | --- |
-| WAN | 1003 / 1603 / 389; 817 / 1340 / 323 | 874 / 1219 / 250; 691 / 1383 / 249 |
-| Jitter | 1894 / 2577 / 752; 1862 / 2773 / 748 | 1825 / 2406 / 494; 1727 / 2542 / 452 |
+| Scenario | 78705e4: p99; p50 | 97028d7: p99; p50 | Target p99 |
+| --- | --- | --- | --- |
+| `instant-wan-32` | 989, 1022, 1006; 703 | 859, 859, 859; 687 | 800 |
+| `instant-jitter-32` | 2490, 2333, 2425; 1836 | 2025, 2015, 2032; 1656 | 2000 |
 
-The intervals follow the simulator. The p99s miss the targets of 0.8 s and 2.0 s, and on that host they say little. The builds also differ in other changes.
+The interval under jitter fell from 694 to 416 ms. Both targets are narrowly missed. With 12 validators on 5 cores of a heavily loaded host the intervals fell too, but the p99s were mostly noise:
+1603 and 1340 before and 1219 and 1383 after on the WAN, and 2577 and 2773 before and 2406 and 2542 after under jitter.
 
 ## What the first design missed
 
