@@ -36,7 +36,7 @@ func buildInstitutionTransfers(first, count int) string {
 	return `<Envelope xmlns="urn:swift:xsd:envelope"><AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.02"><Fr><FIId>` + payer + `</FIId></Fr><To><FIId>` + payee +
 		`</FIId></To><BizMsgIdr>M</BizMsgIdr><MsgDefIdr>pacs.009.001.08</MsgDefIdr><CreDt>2027-01-01T00:00:00Z</CreDt></AppHdr>` +
 		buildMessage("pacs.009.001.08", "FICdtTrf", buildSettlementHeader(count), `<CdtTrfTxInf><PmtId><EndToEndId>E%d</EndToEndId><TxId>T%[1]d</TxId><UETR>%s</UETR></PmtId>`+
-			`<IntrBkSttlmAmt Ccy="USD">0.01</IntrBkSttlmAmt><Dbtr>`+payer+`</Dbtr><Cdtr>`+payee+`</Cdtr><RmtInf><Ustrd>Liquidity %[1]d</Ustrd></RmtInf></CdtTrfTxInf>`, first, count) + "</Envelope>"
+			`<IntrBkSttlmAmt Ccy="USD">0.01</IntrBkSttlmAmt><Dbtr>`+payer+`</Dbtr><DbtrAgt>`+payer+`</DbtrAgt><Cdtr>`+payee+`</Cdtr><RmtInf><Ustrd>Liquidity %[1]d</Ustrd></RmtInf></CdtTrfTxInf>`, first, count) + "</Envelope>"
 }
 
 func buildReturns(first, count int) string {

@@ -17,3 +17,6 @@ A validator without the route gets the single reads.
 Its status requests for recent payments therefore do not depend on the archive.
 
 **Overload.** At most 512 transactions are answered at a time, and the next request is refused at once. The queue for lookups is then short enough that every admitted request ends.
+
+**Result.** With 60 validators, two connectors and the callers on 3 cores of a loaded host, 32 callers got 1,270 answers/s for an own payment and 533/s for a received one.
+With 1,500 callers, 411/s were answered and 2,919/s refused, and none timed out. The goal of 4,000/s has not been measured with 60 firms on idle cores.
