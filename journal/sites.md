@@ -53,6 +53,9 @@ Three runs of `sites-96` on 32 quiet cores, before the shared repair:
 Without a fault, the simulator's 1.58 bytes of messages for twelve sites are 1.20 of relayed shards, 0.15 of consensus, 0.11 of forwards, 0.10 of assignments and 0.01 of the rest.
 Forwards and assignments shrink with the number of sites. Consensus grows with their size, and would need proposals to be passed on too.
 
+One simulated run had 480 validators in 60 sites, on the same uplinks. When a quarter of stake died, the p99 was 4.1 s for the transfers of that second, and the usual 2.4 to 2.8 s from the next.
+Consensus was then 0.24 bytes for each payload byte, and its bursts overflowed those uplinks in some rounds, also before the fault.
+
 With 2,000 validators in 250 sites, selecting a shard's recipients takes 2.6 µs, and rebuilding all routes 50 to 110 µs, about once a second (`go test ./internal/validator/site -bench .`, on a contended host).
 The first rebuild took 330 to 620 µs, mostly for allocations.
 
