@@ -58,6 +58,9 @@ Without it all 12 did, and in four no block came within 3 s. The pause alone doe
 | Private delivery adds over 4 s in seeds 50618 and 51814, which the model of consensus passed | They became seeds of [faulty-stake-delays-a-firm](faulty-stake-delays-a-firm.md) |
 | The pause of a late round now stops the senders in a halt, so no test needed the window | `TestFlightIsBoundedBeforeABlockIsOverdue` does |
 
+With the rate that each validator derives from its reception, the 16 validators drain in 24 to 26 s, with gaps of 2.3 s (four seeds). **With a queue of 5 ms they do not carry the load even before the fault:**
+the usual p99 is 23 to 27 s. That queue holds 50 KB, and the pacer allows each validator a burst of 256 KiB at any rate. That is the likely cause; it was not tested.
+
 One artifact: two copies of a forward, 4 ms apart, fell into one time slice and so into one packet. The sender now runs before each timer.
 
 ## Speed

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"reflect"
@@ -65,24 +66,22 @@ func TestPinnedSeeds(t *testing.T) {
 	}
 }
 
-// In each of these seeds, faulty stake delays an honest firm's transfers by over two rounds.
+// In these seeds, faulty stake has delayed an honest firm's transfers by over two rounds. Runs are chaotic, so any change
+// to consensus or the transport can make one of them pass while the bug remains.
 func TestSeedsOfOpenBugs(t *testing.T) {
 	if !*runsOpenSeeds {
 		t.Skip("pass -open-seeds to run")
 	}
+	var delay error
 	for _, seed := range []uint64{203, 50618, 80440} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			var delay error
-			for _, violation := range Run(Generate(seed)).Violations {
-				if violation.Check != CheckNoSmallTarget {
-					t.Error(violation)
-				}
-				delay = fmt.Errorf("%v", violation)
+		for _, violation := range Run(Generate(seed)).Violations {
+			if violation.Check != CheckNoSmallTarget {
+				t.Errorf("seed %d: %v", seed, violation)
 			}
-			require.ExpectFailure(t, "faulty-stake-delays-a-firm", delay)
-		})
+			delay = errors.Join(delay, fmt.Errorf("seed %d: %v", seed, violation))
+		}
 	}
+	require.ExpectFailure(t, "faulty-stake-delays-a-firm", delay)
 }
 
 func TestResultDependsOnlyOnTheSeed(t *testing.T) {
