@@ -24,8 +24,10 @@ const (
 	fastGain, congestionMemory = 2, 8 * time.Second
 	// Until then the capacity stays under the congested load, from initialProbeShare of it, rising with the square of the time.
 	initialProbeShare, probeAcceleration = 0.88, 0.007
-	// peakLoadDecay of the peak load is left after a second.
-	peakLoadDecay = 0.9
+	// peakLoadDecay of the peak load is left after a second. Congestion leaves the capacity minPeakShare of that.
+	peakLoadDecay, minPeakShare = 0.9, 0.8
+	// overdueDecay of the capacity is left for each second that a block is overdue, so one slow block costs little.
+	overdueDecay = 0.25
 	// A quorum delay counts for quorumDelayLifetime.
 	quorumDelayLifetime = 2 * time.Second
 	// Congestion leaves the capacity calmHeadroom above the calm load, and an overdue block resumeHeadroom above it.
@@ -177,11 +179,13 @@ func (c *capacity) computeSeverities() (own, quorum float64) {
 
 // updateRate follows the latest congestion.
 func (c *capacity) updateRate(latest congestion) {
-	c.peakLoad = max(c.peakLoad*math.Pow(peakLoadDecay, (c.now-c.updateTime).Seconds()), c.getLoad())
+	elapsedSeconds := (c.now - c.updateTime).Seconds()
+	c.peakLoad = max(c.peakLoad*math.Pow(peakLoadDecay, elapsedSeconds), c.getLoad())
 	c.congestion, c.updateTime = latest, c.now
 	if c.chain.isBlockOverdue(c.now) {
 		// The backlog leaves all senders at once, before any of them has seen congestion.
-		c.bytesPerSecond = min(c.bytesPerSecond, max(resumeHeadroom*c.calmLoads.Get(50), minResumeRate))
+		floor := max(resumeHeadroom*c.calmLoads.Get(50), minResumeRate)
+		c.bytesPerSecond = min(c.bytesPerSecond, max(c.bytesPerSecond*math.Pow(overdueDecay, elapsedSeconds), floor))
 		return
 	}
 	own, quorum := c.computeSeverities()
@@ -191,11 +195,12 @@ func (c *capacity) updateRate(latest congestion) {
 		c.raiseRate(gain, severity)
 		return
 	}
-	floor := c.getFloor()
+	// The signals still show congestion after the load has fallen.
+	floor := max(c.getFloor(), minPeakShare*c.peakLoad)
 	switch {
 	case own <= 1:
 		// Faulty relays can delay a quorum at any load, and the window already slows a sender in proportion.
-		floor = max(resumeHeadroom*fastGain*c.calmLoads.Get(50), minSurgeLoad)
+		floor = max(floor, resumeHeadroom*fastGain*c.calmLoads.Get(50), minSurgeLoad)
 	case c.validationWait > c.getTargetDelay():
 		floor = minCapacity // The workers no longer carry the calm load.
 	}

@@ -102,3 +102,12 @@ func TestMinorityOfFalseReportsDoesNotMoveTheBaseDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingLossDoesNotCompoundAtOnce(t *testing.T) {
+	const peakLoad = 20e6
+	c, lossy := newCalmCapacity(), congestion{hasBacklog: true, deliveryRatio: 0.8}
+	c.observeLoad(peakLoad, testBaseDelay, backlogWithoutLoss)
+	c.load.perSecond = peakLoad / 4
+	c.updateRate(lossy)
+	requireNear(t, "the rate", c.getRate(), minPeakShare*peakLoad)
+}

@@ -42,3 +42,10 @@ func TestCapacityRestartsAtTheFloorAfterALateRound(t *testing.T) {
 	c.runMaintenance(10*time.Second, true, nil)
 	requireNear(t, "the capacity", c.capacity.getRate(), minResumeRate)
 }
+
+func TestSlightlyOverdueBlockCostsLittleCapacity(t *testing.T) {
+	c := newTestCore(8, 2)
+	c.capacity.bytesPerSecond = 100e6
+	c.runMaintenance(c.chain.getOverdueTime()+500*time.Millisecond, true, nil)
+	requireNear(t, "the capacity", c.capacity.getRate(), 50e6)
+}

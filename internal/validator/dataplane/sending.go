@@ -83,7 +83,8 @@ func (c *Core) maintainSending() {
 	}
 	if c.chain.isBlockOverdue(c.now) {
 		// All senders resume with the next block, so each waits for a random part of its first batch's time.
-		c.window.postponeSending(c.shares.phase * min(float64(c.computeBacklogBatchBytes()), c.window.getRate()*maxBacklogInterval.Seconds()))
+		maxWait := min(c.now-c.chain.getOverdueTime(), maxBacklogInterval)
+		c.window.postponeSending(c.shares.phase * min(float64(c.computeBacklogBatchBytes()), c.window.getRate()*maxWait.Seconds()))
 	}
 	c.queue.updateLimit(c.window.getRate(), c.isHalted())
 }
