@@ -13,7 +13,8 @@ The existing pause applied only above 44 MB of held batches, and about 10 MB wer
 Those runs called a round late after two intervals. The rule now uses 1 s past the median of nine rounds. With a fixed limit, a quorum that needs a slow validator would leave
 the senders only the first seconds of each round: `TestSlowQuorumCarriesTheLoad` has rounds of 25 s.
 
-**Operations** are exempt, and so need batches of their own. Otherwise a revocation would wait for a block that it could have been in.
+**Operations** are exempt, and so need batches of their own. Otherwise a revocation would wait for a block that it could have been in. At first that held for any firm's operations,
+so one firm could have made each of 2,000 validators send four batches a second. Other firms' operations are therefore forwarded, in a flow of their own.
 
 **A wrong guess.** One definition of a late round looked simpler. But the rules that take back withheld batches are off after a late round, and at 3 s a faulty batcher could
 keep them off: the p99 of seed 50618 rose to 8.5 s. They now only restart their timeouts at an overdue block, so one definition is left.

@@ -16,9 +16,13 @@ All figures are from the simulator with the real consensus and pacer. The first 
 | Stay under the congested load for 8 s; a gain of up to 1.4 instead of 1.3 | 22, 24, 34 | 2.2 to 2.6 | 14.5 s | 16,700/s | 2.87 s |
 | A floor of 1.2 times the calm load instead of 1.5; a quadratic approach | 24, 24, 24, 28 | 2.1 to 2.4 | 14.3 s | 16,800/s | 2.87 s |
 | Decrease from the peak load (not kept) | 24, 24, 24, 28 | 2.2 to 2.9 | 14.3 s | 16,400/s | 2.87 s |
-| **A far higher load ends the 8 s**; on a later base, so the seeds differ | 24, 25, 26, 37 | 2.2 to 2.6 | 12.4 s | 16,200/s | 2.90 s |
+| A far higher load ends the 8 s; on a later base, so the seeds differ | 24, 25, 26, 37 | 2.2 to 2.6 | 12.4 s | 16,200/s | 2.90 s |
+| At least 80% of the peak load; against 24 to 26, 10.6 s and 16,200/s on a still later base | 24, 24, 25, 26 | 2.2 to 2.3 | 10.6 s | 16,300/s | 2.84 s |
 
-**The cost** is 2 s on fast links, where the rate grows by 1.4 for each round trip from the calm load. A remembered or configured nominal rate would avoid that. It was not built: a first halt
+The last row raised the goodput of an overload on 20 Mbit/s from 1,960 to 2,260/s, of about 3,500. Without it, real processes had certified 19,849 transfers there, against 28,077 for the fourth release, on saturated cores.
+Such links are below the pacer's least rate, so the first second overflows them. In a storm of retries on 100 Mbit/s, both certified 71,000.
+
+**The cost** is up to 2 s on fast links, where the rate grows by 1.4 for each round trip from the calm load. A remembered or configured nominal rate would avoid that. It was not built: a first halt
 has nothing to remember, and the pacer's rate was 11.5 MB/s where a validator's part of the shared link was 3.2.
 
 **The quorum delay stays a signal,** because a sender's own reception does not show slower workers elsewhere. But alone it cannot take the rate near the calm load, and the loss must show in the sender's own broadcasts,

@@ -20,7 +20,7 @@ const (
 	// The queue accepts what its rate sends in maxQueueWait, and at most maxQueuedBytes.
 	maxQueueWait, maxQueuedBytes = time.Second, 64 << 20
 	reservedQueueBytes           = maxQueuedBytes / 4
-	// maxOperationBytes of each firm may wait, which leave in about maxQueueWait.
+	// maxOperationBytes of each firm may wait.
 	maxOperationBytes = 1 << 20
 	// After a halt, the accepted backlog starts at haltLimitFactor times the actual one, and falls by
 	// haltLimitDecay of each byte that leaves. So the usual load is accepted while the backlog drains.
@@ -46,10 +46,11 @@ func (e *environment) computeBatchInterval() time.Duration {
 	return min(max(roundInterval/8, min(shortBatchInterval, roundInterval/4)), e.computeFillTime())
 }
 
-// flowKey counts a forward for the forwarder's firm, because its signature is not yet checked.
+// flowKey gives a firm's operations a flow of their own, so a flood from a stolen payment key cannot delay the key's
+// revocation. A forward counts for the forwarder's firm, because its signature is not yet checked.
 type flowKey struct {
-	firm        protocol.FirmID
-	isForwarded bool
+	firm                     protocol.FirmID
+	isOperation, isForwarded bool
 }
 
 type (
@@ -61,7 +62,8 @@ type (
 // Its size is bounded by admission for submissions, and by a deadline for forwards.
 type batchQueue struct {
 	*environment
-	// operations get batches of their own, so a flood from a stolen payment key cannot delay the key's revocation.
+	// operations has those of this validator's firm, which get batches of their own. With other firms' in it, one firm could
+	// make every validator send small batches.
 	queue, operations transactionQueue
 	// items also has the transactions of the batches that are being built, by fingerprint.
 	items          map[uint64]*queueItem
@@ -95,7 +97,9 @@ func (q *batchQueue) hasTransaction(fingerprint uint64) bool { return q.items[fi
 func (q *batchQueue) pushSubmission(transaction *Transaction) {
 	q.removeTransaction(transaction.Fingerprint)
 	if !q.hasTransaction(transaction.Fingerprint) {
-		q.push(flowKey{firm: transaction.Firm}, QueuedTransaction{Transaction: transaction, IsVerified: true})
+		isOwnOperation := transaction.IsOperation && q.self != nil && transaction.Firm == q.self.firm.id
+		key := flowKey{firm: transaction.Firm, isOperation: transaction.IsOperation}
+		q.push(key, QueuedTransaction{Transaction: transaction, IsVerified: true, isOwnOperation: isOwnOperation})
 	}
 }
 
@@ -112,7 +116,7 @@ func (q *batchQueue) push(key flowKey, queued QueuedTransaction) {
 }
 
 func (q *batchQueue) selectQueue(queued QueuedTransaction) *transactionQueue {
-	if queued.IsOperation && queued.IsVerified {
+	if queued.isOwnOperation {
 		return &q.operations
 	}
 	return &q.queue
@@ -170,7 +174,9 @@ func (q *batchQueue) getOperationCutTime() time.Duration {
 	if q.operations.IsEmpty() {
 		return never
 	}
-	return q.lastOperationCutTime + q.computeBatchInterval()
+	// All validators of a firm together stay within its rate of small batches, and each has one a second.
+	firmInterval := min(time.Second*time.Duration(len(q.self.firm.validators))/firmSmallBatches, time.Second)
+	return q.lastOperationCutTime + max(q.computeBatchInterval(), firmInterval)
 }
 
 // cutOperations is cutBatch for the operations.
@@ -262,7 +268,8 @@ func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error)
 }
 
 func (q *batchQueue) checkOperationAdmission(firm protocol.FirmID, cause error) error {
-	if byteCount := q.operations.GetFlow(flowKey{firm: firm}).GetTotalCost(); byteCount >= maxOperationBytes {
+	key := flowKey{firm: firm, isOperation: true}
+	if byteCount := q.operations.GetFlow(key).GetTotalCost() + q.queue.GetFlow(key).GetTotalCost(); byteCount >= maxOperationBytes {
 		return &refusalError{cause: cause, firm: firm, waitingBytes: byteCount, shareBytes: maxOperationBytes}
 	}
 	return nil

@@ -46,7 +46,7 @@ func TestRetryOfAFirmWithABacklogWaitsForABatchOrForMaxDeferral(t *testing.T) {
 	}
 	c.holdTestBatch(2, batched)
 	c.runMaintenance(maxDeferral-busyMaintenanceInterval, false, func() { c.stateFirmBacklog(2) })
-	if c.deferred.hasTransaction(1) || !c.deferred.hasTransaction(2) || !c.queue.hasTransaction(3) {
+	if c.deferred.hasTransaction(1) || !c.deferred.hasTransaction(2) || !c.isLeaving(3) {
 		t.Fatal("expected only the transfer that no batch has to be deferred")
 	}
 	if c.runMaintenance(busyMaintenanceInterval, false, func() { c.stateFirmBacklog(2) }); !c.isLeaving(2) || c.isLeaving(1) {

@@ -49,3 +49,15 @@ func TestLateRoundPausesTransfersAndNotOperations(t *testing.T) {
 		t.Errorf("after the block the largest batch has %d bytes, expected the transfers and a repair", f.largestJobBytes)
 	}
 }
+
+func TestOperationOfAnotherFirmIsForwarded(t *testing.T) {
+	f := newFixture(t)
+	f.applyBlock(batcherID)
+	f.applyBlock(batcherID)
+	operation := newTransaction([]byte{3})
+	operation.IsOperation, operation.Firm = true, 5
+	f.handleEvent(dataplane.TransactionSubmitted{Transaction: operation})
+	if s := f.GetStatistics(); s.SentBatches != 0 || s.ForwardedTransactions != 1 {
+		t.Errorf("%d batches and %d forwards were sent, expected 0 and 1", s.SentBatches, s.ForwardedTransactions)
+	}
+}

@@ -119,7 +119,7 @@ func (c *Core) computeBacklogBatchBytes() int {
 	return min(max(byteCount, minBatchBytes), maxBatchBytes)
 }
 
-// getOperationCutTime ignores the rate and a late round, so that neither delays the revocation of a key.
+// getOperationCutTime ignores the rate and an overdue block, so that neither delays the revocation of a key.
 func (c *Core) getOperationCutTime() time.Duration {
 	if !c.canSend() || c.freeWorkerCount == 0 || c.window.isSilent() {
 		return never
