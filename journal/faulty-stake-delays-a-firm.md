@@ -15,4 +15,4 @@ Of 40 seeds with selective shards, 1 failed instead of 6. The four other seeds s
 about 3% of stake could make every sender add half to its bytes, by asking for repairs. And receivers whose own links are full ask in the same way, so they would get more bytes.
 A fix needs a sample of the receivers' loss that is drawn by stake, which is a new message, and a way to tell withheld shards from a full link.
 
-**Since then.** [Offers](listing.md) and [the rate's signals](one-rate.md) fixed seven of ten seeds. Selective shards (203) and private delivery (50618, 80440) remain.
+**Since then.** [Offers](listing.md) and [the rate's signals](one-rate.md) fixed six of ten seeds. Selective shards (203) and private delivery (50618, 51814, 80440) are near the limit, and pass or fail with small changes.

@@ -31,3 +31,6 @@ which avoid silent relays. Of five seeds with selective shards that added 4.6 to
 **Wrong guess.** The slow drain on fast links looked like a decrease that compounds while its signal lags. A trace showed one sample of 7% loss at one sender, which then stayed under that load for 8 s while the others doubled it.
 
 Repairs do not count in the load. They would raise the rate, and subtracting them again changes nothing at a gain of 1.
+
+**Open.** With shared queues of 5 ms, `small-uplinks` does not carry its load even before the fault, with these rules or the earlier ones. A fifth of the shards are lost at a third of the link's rate,
+so a lower rate of batches does not help. The likely cause is that each relay sends a shard to all peers in one burst.

@@ -33,8 +33,6 @@ type Rules struct {
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
 	// skipped, like a transaction with an unknown key, and their batch stays valid.
 	AllowsExtendedTransfers bool
-	// MakesProposersBatchers ends the election of batchers, so validators ignore its heartbeats.
-	MakesProposersBatchers bool
 	// PrunesBatches removes the transactions that take no position from the stored block, and gives a header its
 	// ProposedManifestHash.
 	PrunesBatches bool
@@ -96,7 +94,6 @@ var rulesByVersion = []Rules{
 		AllowsExtendedTransfers:       true,
 		FallbackSeedCoversAccumulator: true,
 		CommitsState:                  true,
-		MakesProposersBatchers:        true,
 		PrunesBatches:                 true,
 		CommitsHistory:                true,
 		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000}, // the peak load, at a cost of 2 each
@@ -117,7 +114,6 @@ var rulesByVersion = []Rules{
 		AllowsExtendedTransfers:       true,
 		FallbackSeedCoversAccumulator: true,
 		CommitsState:                  true,
-		MakesProposersBatchers:        true,
 		PrunesBatches:                 true,
 		CommitsHistory:                true,
 		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000},
@@ -139,7 +135,6 @@ var rulesByVersion = []Rules{
 		AllowsExtendedTransfers:       true,
 		FallbackSeedCoversAccumulator: true,
 		CommitsState:                  true,
-		MakesProposersBatchers:        true,
 		PrunesBatches:                 true,
 		CommitsHistory:                true,
 		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000},
