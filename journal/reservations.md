@@ -1,0 +1,79 @@
+# Reservations
+
+A payment could not wait for its payee. The ledger, the validator's API, the Go client, the command line and `audit` now have reservations.
+[What is left](#what-is-left) lists the rest. [results.md](../docs/results.md#reservations) has the rules, and [state-table.md](state-table.md) the storage below them.
+
+## The design, and the options that lost
+
+| Question | Decision | Why not the other option |
+| --- | --- | --- |
+| What a post names | Both accounts, the currency, the amount and the reservation's ID | With only an ID, its receipt would prove no payment, and its balances could not be read when its batch arrives |
+| Rows of an open reservation | One under (payee, payer, ID), and one under (payer, deadline, position) | A row under (payer, ID) needs a third for the payee's list and suspension. With the payee in the key, another firm's reservation is an unknown one without any check |
+| Finding the ending | The ID index, under the reservation's ID and the firm payer + 1,024 | A row in the state table would stay forever, and be rewritten with each state. An ID of the payer could be used up first |
+| The row with that key, for a post | At the end of the block | Row numbers are assigned before results are known, on another goroutine |
+| The content of a release | In its row of 64 bytes | Reading the original would make recent feeds and every proof of the block depend on the archive |
+| Its salt | From the members' genesis salt and the position | It has no signature |
+| Feeds | A second feed has reservations and endings. Only a post is also a movement | Existing readers take every element of the feed for money, and any firm could make theirs fail with a new kind |
+| An ended reservation | `unknown_reservation`; the payee asks for the ending | To tell it from another firm's, execution would read history, which a synced validator lacks |
+| Returning a post | `return_of` is the reservation's ID | The payee chooses the post's ID, and could make the return seem to be of another payment |
+| The reserved amount of a plain transfer's account | Not read if the firm has no open reservation. Otherwise from recent blocks, or a map of up to 2 million accounts | Most accounts have none, so a cache must answer for absent ones. A Bloom filter does not help the accounts that have one |
+| Tombstones | A firm's summary row has a cursor behind the released ones | Each block would pass all earlier ones until the next full merge |
+
+Reservations, posts and voids take the parallel path of plain transfers. `reservationWriter` keeps typed changes, and turns them into rows at the block's end.
+
+## Measurements
+
+All on three cores of a 32-vCPU AMD EPYC virtual machine whose load average was 35 to 110, so differences under about 20% are noise.
+
+```sh
+GOMAXPROCS=1 go test ./internal/validator/ledger -run '^$' -bench Reservations/plain -benchtime 250x -open-reservations 1000000
+```
+
+| The ledger alone; three runs, side by side; blocks of 8,000 payments | CPU time for a payment | Execution of a block | Live heap |
+| --- | --- | --- | --- |
+| Plain | 7.6 to 11.5 µs | 7.4 to 11.2 ms | 107 to 129 MiB |
+| Plain, with a million open reservations on all 100,000 accounts | 7.8 to 11.0 µs | 8.9 to 14.6 ms | 179 to 227 MiB |
+| Reserved, and posted in the next block | 33 to 44 µs | 87 to 121 ms | 159 MiB |
+
+- **The ledger alone misses the target of 2.5 times a plain transfer: it takes about 4 times.** Two entries cost 2. The rest is five changed rows, each sorted, hashed, logged, flushed and compacted.
+  The profile is flat, and its largest parts are cache misses. Next, try laying a finished block's rows out in key order (`getRow` is 5% of it).
+- The target of 5% with a million open reservations is neither shown nor refuted. The execution of a block is 20 to 50% slower, which is 0.2 to 0.5 µs for a transfer.
+- Without any reservation, this code is about 1% of `BenchmarkRound`'s profile. `Transfer` also grew from 88 to 120 bytes, which was not measured by itself.
+
+A throwaway program drove a development network of four validators, with 250 ms rounds, through the Go client: 2,000 payments/s in calls of 100, for 10 s. Its epochs of 6 rounds inflate the cost of a block.
+
+| Workload | A validator's CPU time; 0.86 to 0.95 s when idle | p99 to the final outcome |
+| --- | --- | --- |
+| Plain, three runs | 1.9 to 2.0 s | 0.44 to 0.49 s |
+| Reserved and posted, three runs | 2.3 to 2.5 s | 0.61 to 1.21 s |
+| Both firms follow the pending feed; 90% posted, 5% voided, 5% timed out; one run | 3.4 s | 0.94 s, for the answered ones |
+
+## Wrong guesses
+
+- **Keeping 32,768 entries of a block for releases** left too few for 2 s of 250,000 transfers/s, as an existing test showed. It is 16,384.
+- **A comparison sort of a block's rows** was 9% of all CPU time. A radix sort took it to about 1%, and the execution of a block from about 79 to 61 ms in single runs.
+- **Reading a post's reservation during execution** would have let posts of unknown IDs put file reads into every block. It is now read when the batch arrives.
+- **The seeded model missed three of 15 mutations:** a return that spends reserved funds, an answer while the release is due, and a second suspension of a payee. Each has its own test now.
+
+## What is left
+
+1. **The protocol version.** `Rules.AllowsReservations` is set in version 5. If that version is released first, move it to the next row. The index then needs no migration, but an earlier release would misread the new rows.
+2. **The connector, ISO 20022, the TypeScript client and verifier, and the console.** They know no new kind or result. The connector's feed readers take a movement's ID for the payer's, which is wrong for a post: use
+   `Transfer.GetPaymentKey`. The payer's encrypted reference is in the reservation, not in the post. The connector must also refuse a deadline nearer than 5 s and two rounds.
+3. **Test vectors** for the four kinds and the ledger's salt, in `docs/test-vectors.json`.
+4. **The lab's workload and checker, and the promise check,** and so every test under faults: a halt across deadlines, and a post that races its deadline or a void on a network.
+5. **The route table of `docs/api.md`,** and **the changelog:** reservations, the new statuses and results, and 507,904 entries in a block's batches instead of 524,288. Also a metric of open and overdue reservations.
+6. **Known weak points.**
+   - A reservation costs 2 of an allowance, but the stages of an allowance are still one block of entries apart. A firm far over its burst can cross two stages in one block.
+   - A block's releases are bounded by count, but the tombstones that it passes are not: up to a payer's 1,048,576, once. A listing through the API is charged only for the rows that it returns.
+   - Between scrubs, a wrong row of a reservation with a valid checksum is served. A block whose result depends on it differs from its header, which rebuilds the index.
+   - `transfer get` of a reservation does not show its ending; `reservation wait` does.
+   - The search of credits by ID (`api/transfer_search.go`) does not follow a reservation to its post.
+
+## How queues fit
+
+- `queue_until` is a further kind on the same path, with a result `queued`. Its ending takes `GetEndingKey`, the pending feed and the deadline rows as they are; `deadlineValue` needs the kind of its row.
+- A queue is the rows (kind, firm, number and priority, position), with its front cursor in a row of the account. `Changes.SortKeys` lets a block list them between its own changes.
+- The accounts with a queue can join `reservedAmountCache`, so that a credit to any other reads nothing.
+- A settlement that the ledger writes needs two balances besides the fields of a release, and so a second row. It belongs after the batches, where `buildEntryTree` expects no entry yet.
+- Queued payments must not be in the payee's pending feed, and must store the key that signed them.
