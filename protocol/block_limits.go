@@ -32,11 +32,7 @@ func (l *BlockLimits) Code(c *codec.Coder) {
 // No block of version 1 can reach the limit.
 func (l BlockLimits) GetMaxEntries(rules *Rules) int {
 	const baseBytes = 160 << 20
-	entryCount := max(int(l.Bytes)/(baseBytes/rules.BaseEntryLimit), rules.BaseEntryLimit)
-	if rules.AllowsReservations {
-		return entryCount - MaxLedgerEntries
-	}
-	return entryCount
+	return max(int(l.Bytes)/(baseBytes/rules.BaseEntryLimit), rules.BaseEntryLimit)
 }
 
 // Validate checks the range of each limit.

@@ -22,7 +22,6 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newConnectorCommand(),
 		newTransferCommand(),
-		newReservationCommand(),
 		newGroupCommand(),
 		newAgentCommand(),
 		newAccountCommand(),

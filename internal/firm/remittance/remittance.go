@@ -2,6 +2,7 @@
 package remittance
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -62,9 +63,10 @@ func (k *Keyring) Decrypt(transfer *protocol.Transfer) error {
 
 // HasEqualContent reports whether two transfers with decrypted references are the same payment, whatever their IDs.
 func HasEqualContent(left, right *protocol.Transfer) bool {
-	renamed := *right
-	renamed.ID = left.ID
-	return protocol.HashTransfer(protocol.Network{}, 0, left) == protocol.HashTransfer(protocol.Network{}, 0, &renamed)
+	hasEqualOriginal := left.ReturnOf == right.ReturnOf || left.ReturnOf != nil && right.ReturnOf != nil && *left.ReturnOf == *right.ReturnOf
+	hasEqualAccounts := left.Debit == right.Debit && left.Credit == right.Credit
+	hasEqualAmount := left.Currency == right.Currency && left.Amount == right.Amount
+	return left.Kind == right.Kind && hasEqualOriginal && hasEqualAccounts && hasEqualAmount && bytes.Equal(left.Reference, right.Reference)
 }
 
 // Encrypter encrypts the references of one paying firm.

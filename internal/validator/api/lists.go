@@ -19,7 +19,8 @@ func (s *Server) listAccounts(c *call) error {
 	if err := s.acquireStream(c); err != nil {
 		return err
 	}
-	page, head, err := s.ledger.ListCurrentAccounts(first, limit)
+	head := s.ledger.Head()
+	page, err := s.ledger.ListAccounts(head.Registry, first, head.Header.Height, limit)
 	if err != nil {
 		return err
 	}

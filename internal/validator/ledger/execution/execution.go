@@ -49,14 +49,11 @@ type Execution struct {
 }
 
 // executionBytesPerEntry is the memory of an entry in an Execution and in its decoded, prepared batch.
-const executionBytesPerEntry = 736
-
-// bytesPerStateRow is the memory of a row of StateChanges.
-const bytesPerStateRow = 128
+const executionBytesPerEntry = 704
 
 // EstimateBytes returns about how much memory e keeps reachable, with its batches and without its parent.
 func (e *Execution) EstimateBytes() int {
-	return e.proposedBytes + max(e.proposedEntryCount, int(e.EntryCount))*executionBytesPerEntry + e.StateChanges.CountRows()*bytesPerStateRow
+	return e.proposedBytes + e.proposedEntryCount*executionBytesPerEntry
 }
 
 func (e *Execution) getChanges() BlockChanges {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,17 +20,14 @@ func (q *Reader) GetAccount(id protocol.AccountID) (account Account, head *execu
 				return Account{}, ErrNotFound
 			}
 			stored, err := r.FindBalance(id)
-			reserved, reservedErr := r.ReadReservedAmounts([]protocol.AccountID{id}, nil)
-			if isExact = r.IsExact(); err != nil || reservedErr != nil || !isExact {
-				return Account{}, cmp.Or(err, reservedErr)
+			if isExact = r.IsExact(); err != nil || !isExact {
+				return Account{}, err
 			}
 			balance := stored.Resolve(accounts)
 			if err := r.verifyBalance(id, balance, accounts.Balance); err != nil {
 				return Account{}, err
 			}
-			described := describeAccount(head.Registry, id, accounts, balance)
-			described.Reserved = reserved[0]
-			return described, nil
+			return describeAccount(head.Registry, id, accounts, balance), nil
 		})
 	}
 	return account, head, err
