@@ -1,7 +1,7 @@
 # Reservations
 
-A payment could not wait for its payee. The ledger, the validator's API, the Go client, the command line and `audit` now have reservations.
-[What is left](#what-is-left) lists the rest. [results.md](../docs/results.md#reservations) has the rules, and [state-table.md](state-table.md) the storage below them.
+**Not in the product yet.** Commits 9ed8db6 to 50813d8 gave reservations to the ledger, the validator's API, the Go client, the command line and `audit`, and 4c53826 removed them again.
+Revert 4c53826 to continue. They have had no independent review, and [What is left](#what-is-left) lists the rest. `docs/results.md` of 50813d8 has the rules, and [state-table.md](state-table.md) the storage below them.
 
 ## The design, and the options that lost
 
