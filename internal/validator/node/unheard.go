@@ -1,10 +1,12 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
+)
 
 const (
-	// unreachableLag is the least time from a peer's last answer to the transport's verdict: a survey and a probe.
-	unreachableLag = 2500 * time.Millisecond
 	// A block may instead end a halt, whose peers the transport has yet to find again. So the verdict waits for
 	// minConfirmation, and as long as the block took to follow the loss of the quorum, up to maxConfirmation.
 	minConfirmation, maxConfirmation = 500 * time.Millisecond, 3 * time.Second
@@ -30,7 +32,8 @@ func (d *unheardDetector) update(now time.Time, headAge time.Duration, hasQuorum
 	switch {
 	case isStalled:
 		d.verdictTime = time.Time{}
-	case d.verdictTime.IsZero() && headAge < lossAge+unreachableLag:
+	case d.verdictTime.IsZero() && headAge < lossAge+transport.ProbeDuration:
+		// The head was proposed after the first unanswered ping. An older one may be the last block before a halt.
 		d.verdictTime = now.Add(min(minConfirmation+lossAge, maxConfirmation))
 	}
 	return !d.verdictTime.IsZero() && !now.Before(d.verdictTime)

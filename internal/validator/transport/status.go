@@ -11,6 +11,8 @@ const (
 	// A peer is unreachable after probeAttempts unanswered pings, probeInterval apart.
 	probeAttempts = 5
 	probeInterval = 400 * time.Millisecond
+	// ProbeDuration is the least time from a peer's first unanswered ping until it is unreachable.
+	ProbeDuration = probeAttempts * probeInterval
 	// Once a second, one peer that has been silent for backgroundSilence is probed.
 	backgroundInterval = time.Second
 	backgroundSilence  = 5 * time.Second
