@@ -63,3 +63,44 @@ func TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand(t *testing.T) {
 		}
 	})
 }
+
+// Pipelined rounds execute three chained blocks, which is more than minKeptExecutions.
+func TestChainedExecutionsAreAppliedAndFreedAfterEvictions(t *testing.T) {
+	inspectNode(t, Options{}, func(n *node, network *devnet.Network) {
+		n.candidates.maxCacheBytes = 0
+		head := n.ledger.Head()
+		var chain []*protocol.Block
+		var executions []weak.Pointer[ledger.Execution]
+		var parent *ledger.Execution
+		parentHash := head.Hash
+		extendChain := func() {
+			number := byte(len(chain) + 1)
+			batch := require.Value(protocol.ParseBatch(n.network, protocol.EncodeBatch([][]byte{signPayment(t, n, network, number).Encoded})))
+			require.NoError(t, n.ledger.AddBatch(batch))
+			block := &protocol.Block{Header: protocol.Header{Parent: parentHash}, Manifest: protocol.Manifest{batch.Hash}}
+			parent = require.Value(n.ledger.Execute(parent, head.Header.Timestamp+protocol.Time(number), block.Manifest))
+			parent.FillHeader(&block.Header)
+			chain, parentHash = append(chain, block), block.Header.Hash(n.network)
+			parent.SetBlockHash(parentHash)
+			executions = append(executions, weak.Make(require.Value(n.obtainExecution(t.Context(), parentHash, block, nil))))
+		}
+		extendChain()
+		extendChain()
+		for index := range 12 {
+			extendChain()
+			certified := &protocol.CertifiedBlock{Block: *chain[index]}
+			certified.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 1)
+			hash := certified.Header.Hash(n.network)
+			require.NoError(t, n.applyCertifiedBlock(t.Context(), consensus.ApplyBlock{Hash: hash, Block: certified}))
+			if actual := n.ledger.Head().Hash; actual != hash {
+				t.Fatalf("the head is %s after block %d, expected %s", actual, certified.Header.Height, hash)
+			}
+		}
+		runtime.GC()
+		for index, execution := range executions[:8] {
+			if execution.Value() != nil {
+				t.Errorf("the execution of block %d is in memory at height %d", chain[index].Header.Height, n.ledger.Head().Header.Height)
+			}
+		}
+	})
+}

@@ -110,8 +110,13 @@ func (x *blockRun) attachParent(parent *Execution) error {
 		height, stateHash, timestamp, registry = parent.Height, parent.StateHash, parent.Timestamp, parent.Registry
 	}
 	baseStateHash := stateHash
-	for ancestor := parent; ancestor != nil && ancestor.Height > head.Header.Height; ancestor = ancestor.parent.Load() {
+	ancestor := parent
+	for ; ancestor != nil && ancestor.Height > head.Header.Height; ancestor = ancestor.parent.Load() {
 		x.ancestors, baseStateHash = append(x.ancestors, ancestor.getChanges()), ancestor.ParentStateHash
+	}
+	if ancestor != nil {
+		// Its block may have been committed with a repeated execution, which leaves this one linked to all earlier ones.
+		ancestor.ReleaseParent()
 	}
 	if baseStateHash != head.Header.StateHash {
 		return fmt.Errorf("%w: parent has height %d, and the head %d", ErrStaleExecution, height, head.Header.Height)
