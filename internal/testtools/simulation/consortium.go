@@ -69,6 +69,9 @@ func (s *simulator) buildHeader(request consensus.BuildBlock, manifest protocol.
 		NextSnapshotHash: s.getSnapshotOfEpoch(s.Parameters.GetEpoch(parent.Height+1) + 1).hash,
 		ManifestHash:     manifest.Hash(s.network),
 	}
+	if intervals := s.EpochIntervalsMillis; len(intervals) > 0 && header.Version.Rules().CommitsRoundInterval {
+		header.RoundIntervalMillis = intervals[s.Parameters.GetEpoch(header.Height)%uint64(len(intervals))]
+	}
 	header.NextRoundTime = s.Parameters.ComputeNextRoundTime(parent, &header)
 	return header
 }

@@ -10,6 +10,15 @@ import (
 
 func TestRandomOverlaps(t *testing.T) { runSeeds(t, GenerateOverlapScenario) }
 
+// Each epoch boundary starts or ends the pipelining, and so changes the extent of the restart fence.
+func TestRandomIntervalChanges(t *testing.T) {
+	runSeeds(t, func(seed uint64, validatorCount int) Scenario {
+		scenario := GenerateOverlapScenario(seed, validatorCount)
+		scenario.Parameters.EpochRounds, scenario.EpochIntervalsMillis = min(scenario.Parameters.EpochRounds, 7), []uint32{100, 1000}
+		return scenario
+	})
+}
+
 // newOverlapScenario has 4 equal validators and the shortest rounds. Version 5 starts at height 25.
 func newOverlapScenario(seed uint64) Scenario {
 	scenario := NewScenario(seed, 4, JitterLinks)

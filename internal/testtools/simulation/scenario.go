@@ -24,6 +24,8 @@ type Scenario struct {
 	InitialVersion protocol.Version
 	// ActivationEpoch is the first epoch of a later version. With 0, the run starts at the latest one.
 	ActivationEpoch uint64
+	// EpochIntervalsMillis has the round intervals through which epochs cycle, in versions whose headers have one. It may be empty.
+	EpochIntervalsMillis []uint32
 	// Outdated validators run a release without the latest version, until an Upgrade fault or HealAt.
 	Outdated []protocol.ValidatorID
 	// Behaviors is indexed by validator, and may be shorter than a stake table.

@@ -2,8 +2,8 @@
 //
 // A block is its path: one bit for each height, so the path includes the parent. Any block can have a committee
 // quorum. A signed vote stays usable forever and any message can be lost. A Byzantine validator joins every quorum, and
-// reports no lock. An early prepare may name a parent with a prepare quorum of any period. The model has no epochs, empty
-// disks, committee votes, availability or timers: package simulation covers those with the production code.
+// reports no lock. An early prepare may name a parent with a prepare quorum of any period. A validator may have proposed two
+// heights ahead. The model has no epochs, availability or timers: package simulation covers those with the production code.
 package statesearch
 
 import (
@@ -24,6 +24,8 @@ const (
 	NoParentInDigest       Mutation = "no parent in the digest"
 	ForgetEarlyPrepare     Mutation = "forget the early prepare"
 	ShortFence             Mutation = "fence of one further round"
+	NoProposalFence        Mutation = "fence of two further rounds"
+	EarlyRecovery          Mutation = "recover before the round after the fence is applied"
 )
 
 // Config describes one search.
@@ -32,7 +34,10 @@ type Config struct {
 	HeightCount, PeriodCount int
 	// HasOldDisk replaces the Byzantine validator by an honest one. One of the four then loses its votes once.
 	HasOldDisk bool
-	Mutation   Mutation
+	// HasEmptyDisk makes one honest validator lose its votes once, and know it. The Byzantine validator stays. The search looks
+	// for a timeout that hides a commit vote, which needs only one block under each parent, and no vote in the last period.
+	HasEmptyDisk bool
+	Mutation     Mutation
 }
 
 // Result is the outcome of a search.
@@ -51,8 +56,22 @@ type validatorState struct {
 	hasPrepared, hasCommitted, hasTimedOut    bool
 	hasEarlyPrepare, hasEarlyCommit, hasFence bool
 	earlyParent, fenceHeight, fencePeriod     uint8
+	// mayRepeatProposal means that the fence omits a round in which the validator may have proposed or voted in a committee.
+	mayRepeatProposal bool
 	// Each element has a bit for each block or lock rank that the validator has signed. A restored disk does not erase them.
 	prepares, commits, timeouts [maxHeightCount][maxPeriodCount]uint16
+}
+
+// hidesCommit reports whether a timeout at height has a lock rank below that of a commit vote of the same or an earlier period.
+func (v *validatorState) hidesCommit(height int) bool {
+	for period, blocks := range v.commits[height] {
+		for _, ranks := range v.timeouts[height][period:] {
+			if blocks != 0 && ranks&(2<<period-1) != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 type state [validatorCount]validatorState
@@ -123,17 +142,31 @@ func (c *search) isCanonical(s *state, height, block uint8) bool {
 			blocks |= prepares
 		}
 	}
-	return block&1 == 0 || blocks>>(block-1)&1 != 0
+	return block&1 == 0 || !c.HasEmptyDisk && blocks>>(block-1)&1 != 0
 }
 
 func (c *search) isFenced(v *validatorState, height, period uint8) bool {
-	fencedHeightCount := uint8(2)
-	if c.Mutation == ShortFence {
+	fencedHeightCount := uint8(3)
+	switch c.Mutation {
+	case ShortFence:
 		fencedHeightCount = 1
+	case NoProposalFence:
+		fencedHeightCount = 2
 	}
 	return v.hasFence && (height < v.fenceHeight || height == v.fenceHeight && period <= v.fencePeriod+1 ||
 		height <= v.fenceHeight+fencedHeightCount && period == 0)
 }
+
+// isSilent reports whether v has an empty disk and has not recovered.
+func (c *search) isSilent(v *validatorState) bool {
+	lastSilentHeight := v.fenceHeight + 1
+	if c.Mutation == EarlyRecovery {
+		lastSilentHeight = v.fenceHeight
+	}
+	return c.HasEmptyDisk && v.hasFence && v.height <= lastSilentHeight
+}
+
+func (c *search) losesVotes() bool { return c.HasOldDisk || c.HasEmptyDisk }
 
 func (c *search) findViolation(s *state) string {
 	var parentBlocks uint16
@@ -149,10 +182,17 @@ func (c *search) findViolation(s *state) string {
 	}
 	for index := range c.honestCount {
 		v := &s[index]
+		// The search of ShortFence continues to its repeated prepare vote.
+		if v.mayRepeatProposal && c.Mutation != ShortFence {
+			return "two proposals for one height, parent and period"
+		}
 		if c.Mutation == NoParentInDigest && v.height > 0 && int(v.height) < c.HeightCount && c.findPrepared(s, v.height, 0)&^(3<<(v.head<<1)) != 0 {
 			return "a prepare quorum on another parent verifies as a lock, which no period can commit"
 		}
 		for height := range c.HeightCount {
+			if !c.HasOldDisk && v.hidesCommit(height) {
+				return "a timeout that hides a commit vote"
+			}
 			for _, blocks := range v.prepares[height] {
 				if blocks&(blocks>>1)&0x5555 != 0 {
 					return "two prepare votes for one height, parent and period"
@@ -194,7 +234,7 @@ func (c *search) hashState(s *state) uint64 {
 	}
 	reduced := *s
 	for height := range uint8(c.HeightCount) {
-		for period := uint8(0); int(period) < c.PeriodCount && !c.HasOldDisk && c.Mutation == ""; period++ {
+		for period := uint8(0); int(period) < c.PeriodCount && !c.losesVotes() && c.Mutation == ""; period++ {
 			isBefore := func(v *validatorState) bool { return v.height < height || v.height == height && v.period < period }
 			isInside := func(v *validatorState) bool { return v.height == height && v.period == period }
 			summary.prepared[height][period] = c.clearSettledVotes(&reduced,
@@ -210,7 +250,7 @@ func (c *search) hashState(s *state) uint64 {
 				reduced[index].timeouts[height][period] = 0
 			}
 		}
-		if slices.ContainsFunc(s[:c.honestCount], func(v validatorState) bool { return v.height <= height }) || c.HasOldDisk {
+		if slices.ContainsFunc(s[:c.honestCount], func(v validatorState) bool { return v.height <= height }) || c.losesVotes() {
 			continue
 		}
 		// Every validator has left this height.
@@ -254,7 +294,7 @@ func (c *search) visitSuccessors(s *state, index int) {
 			c.trace = append(c.trace, fmt.Sprintf("validator %d at (%d,%d): %s %d", index, v.height, v.period, name, argument))
 		}
 	}
-	if c.HasOldDisk && !slices.ContainsFunc(s[:], func(other validatorState) bool { return other.hasFence }) {
+	if c.losesVotes() && !slices.ContainsFunc(s[:], func(other validatorState) bool { return other.hasFence }) {
 		c.visitRestores(s, index, takeStep)
 	}
 	height, period := v.height, v.period
@@ -262,11 +302,12 @@ func (c *search) visitSuccessors(s *state, index int) {
 		return
 	}
 	hasNextHeight := int(height)+1 < c.HeightCount
+	mayVote := !c.isFenced(v, height, period) && !c.isSilent(v)
 	for block := v.head << 1; block <= v.head<<1|1; block++ {
-		if !v.hasPrepared && !c.isFenced(v, height, period) && c.isJustified(s, v, block) && c.isCanonical(s, height, block) {
+		if !v.hasPrepared && mayVote && c.isJustified(s, v, block) && c.isCanonical(s, height, block) {
 			takeStep("prepare", block, func(v *validatorState) { v.hasPrepared = true; v.prepares[height][period] |= 1 << block })
 		}
-		if !v.hasCommitted && !v.hasTimedOut && !c.isFenced(v, height, period) && c.findPrepared(s, height, period)>>block&1 != 0 {
+		if !v.hasCommitted && !v.hasTimedOut && mayVote && c.findPrepared(s, height, period)>>block&1 != 0 {
 			takeStep("commit", block, func(v *validatorState) {
 				v.hasCommitted, v.lockRank = true, period+1
 				v.commits[height][period] |= 1 << block
@@ -297,20 +338,22 @@ func (c *search) visitSuccessors(s *state, index int) {
 		}
 	}
 	// A timeout in the last period justifies nothing, and a second timeout only reports a higher rank.
-	if !v.hasTimedOut && int(period)+1 < c.PeriodCount {
+	if !v.hasTimedOut && !c.isSilent(v) && int(period)+1 < c.PeriodCount {
 		takeStep("time out with lock rank", v.lockRank, func(v *validatorState) { v.hasTimedOut = true; v.timeouts[height][period] |= 1 << v.lockRank })
 	}
 	for next := period + 1; int(next) < c.PeriodCount; next++ {
-		if c.findReportedRank(s, height, next-1) >= 0 {
+		isSearched := !c.HasEmptyDisk || int(next)+1 < c.PeriodCount
+		if isSearched && c.findReportedRank(s, height, next-1) >= 0 {
 			takeStep("enter period", next, func(v *validatorState) { enterPeriod(v, next) })
 		}
 	}
 }
 
-// visitRestores erases the durable state of a validator, which then adopts the highest status of two peers.
+// visitRestores erases the durable state of a validator, which then adopts the highest status of two honest peers.
+// The Byzantine validator's reply shows nothing.
 func (c *search) visitRestores(s *state, index int, takeStep func(string, uint8, func(*validatorState))) {
 	for silentPeer := range validatorCount {
-		if silentPeer == index {
+		if silentPeer == index || c.HasEmptyDisk && silentPeer < c.honestCount {
 			continue
 		}
 		takeStep("restore without a reply from", uint8(silentPeer), func(v *validatorState) {
@@ -321,6 +364,7 @@ func (c *search) visitRestores(s *state, index int, takeStep func(string, uint8,
 				}
 			}
 			v.hasFence, v.fenceHeight, v.fencePeriod = true, v.height, v.period
+			v.mayRepeatProposal = !c.isFenced(v, s[index].height+2, 0)
 		})
 	}
 }
