@@ -5,7 +5,7 @@ elapsed-time reports, an allowance at restarts and proposals dated by slower pee
 20% at `t` minus 10 minutes, all just started, each validator has the same inputs whichever side is right.
 
 **Decision.** The kernel has the missing input. `adjtimex` reports an error bound of 16 s until a time service has corrected the clock, and again once the clock is set.
-`timedatectl` tests the same bound. An unconfirmed validator reports no time, dates no block, and takes the time of confirmed peers. The five rules are deleted.
+`timedatectl` tests the same bound. An unconfirmed validator reports no time, dates no block, and takes the time of confirmed peers. The first three rules are deleted.
 
 | Option | Result |
 | --- | --- |
@@ -16,4 +16,12 @@ elapsed-time reports, an allowance at restarts and proposals dated by slower pee
 | `STA_UNSYNC` in place of the error bound | Not built. systemd's source notes that a time service may leave it set |
 
 **Cost.** If under a tenth of stake has a confirmed clock after a restart, the ledger waits. A warning, an alert and the diagnosis say so from the first start on such a host.
-A wrong clock that the kernel or the operator confirms is repaired less than before: with 44% of stake 10 minutes slow from genesis, 70 of 120 simulated rounds needed a second period.
+Without elapsed-time reports, a needed validator with a wrongly confirmed slow clock stops payments after a long halt, which is a known issue. Without the start check, over two thirds of stake that start with a wrongly confirmed clock move ledger time.
+
+**Deleting all five rules failed** for clocks that a wrong time server confirms. The tests missed it, because their wrong clocks had become unsynchronized.
+
+| Rule | Case | Without it | With it |
+| --- | --- | --- | --- |
+| Proposals dated by slower peers | 44% of stake is 10 minutes slow | 58 of 129 rounds need a second period | At most 3 |
+| The allowance at restarts | A needed validator that is 2 minutes slow restarts | A gap of 70 s, and empty blocks | At most 15 s |
+| New: a wall clock that jumps ahead causes probes | The 44% are corrected. No round stalls, so no status reply shows the peers' time | Ledger time still lags after 20 s | It is true by then |

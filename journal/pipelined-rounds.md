@@ -37,6 +37,11 @@ because a lock in `R+1` no longer shows that a quorum has reached `R+1`:
 - It can commit in `(R+1, 0)` while its peers still report `R`. On an empty disk it would then time out there without its lock, as a faulty validator does. It now stays silent, and is not
   ready, until `R+1` is applied.
 
+The search now has both rules, and finds a violation without either. With an empty disk and a Byzantine validator it visits 308,390 states, for two heights with one block each and no vote after period 0.
+
+Three executions in flight also leaked memory once they exceeded the cache: the oldest was evicted and repeated for its commit, while its child kept the first copy, and through it all earlier ones.
+An execution now unlinks its applied ancestor. Keeping three whatever their size was rejected: at the block limit the bounds would allow a heap of 5.2 GiB even in long rounds. Pipelined rounds still reach three through the links.
+
 ## Only short intervals
 
 At first every round of version 5 was pipelined. With 2 s rounds on simulated hosts that were short of packet time, late rounds then ran three at once, each through all four committee steps:

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -51,6 +53,19 @@ func TestNeededValidatorMayStartWithASlowClockAfterALongHalt(t *testing.T) {
 		expectAtMost(t, "longest gap", getMaxGap(blocks[index:]), 15*time.Second)
 		requireBatches(t, blocks[index:])
 	}
+}
+
+// The needed validator's host confirms its slow clock, so it refuses every block with the true time.
+func TestNeededValidatorMayStartWithAWrongTimeServerAfterALongHalt(t *testing.T) {
+	t.Parallel()
+	skew := skewClocksDuringHalt(-10*time.Minute, 3)
+	skew.HasWrongTimeServer = true
+	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(2*time.Minute, skew), 0)
+	var violation error
+	if !slices.ContainsFunc(blocks, func(block BlockReport) bool { return getTimeError(block).Abs() < time.Second }) {
+		violation = fmt.Errorf("none of %d blocks has the true time", len(blocks))
+	}
+	require.ExpectFailure(t, "consensus-wrong-time-server-after-halt-stops-payments", violation)
 }
 
 func restartAtEndOfHalt() Fault {

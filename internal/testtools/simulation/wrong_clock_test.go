@@ -17,15 +17,15 @@ func requireBatches(t *testing.T, blocks []BlockReport) {
 
 func TestQuorumMayNeedAValidatorWithASlowClock(t *testing.T) {
 	t.Parallel()
-	for _, isRestarted := range []bool{false, true} {
+	for _, test := range []struct{ isRestarted, hasWrongTimeServer bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		scenario := NewScenario(1, 16, WANLinks)
 		scenario.Stakes[0], scenario.StartSpread, scenario.HealAt = slices.Repeat([]uint64{1}, 16), time.Second, 7*time.Minute
 		slow := []protocol.ValidatorID{0}
 		scenario.Faults = []Fault{
-			{Kind: SkewClock, Duration: time.Hour, Targets: slow, Offset: -2 * time.Minute},
+			{Kind: SkewClock, Duration: time.Hour, Targets: slow, Offset: -2 * time.Minute, HasWrongTimeServer: test.hasWrongTimeServer},
 			{Kind: Crash, At: steadyTime, Duration: time.Hour, Targets: scenario.ListValidators()[11:]},
 		}
-		if isRestarted {
+		if test.isRestarted {
 			scenario.Faults = append(scenario.Faults, Fault{Kind: Crash, At: time.Minute, Duration: time.Second, Targets: slow})
 		}
 		blocks := listBlocksAfter(runScenario(t, scenario), steadyTime)
@@ -37,13 +37,17 @@ func TestQuorumMayNeedAValidatorWithASlowClock(t *testing.T) {
 
 func TestVerySlowClocksOfMoreThanOneThirdRarelyFailAPeriod(t *testing.T) {
 	t.Parallel()
-	scenario := newClockScenario(0.44, -10*time.Minute, 0, 7*time.Minute)
-	scenario.StartSpread = time.Second
-	blocks := listBlocksAfter(runScenario(t, scenario), steadyTime)
-	if count := countExtraPeriods(blocks); count > 3 {
-		t.Errorf("%d of %d rounds needed a second period, expected at most 3", count, len(blocks))
+	for _, hasWrongTimeServer := range []bool{false, true} {
+		scenario := newClockScenario(0.44, -10*time.Minute, 0, 7*time.Minute)
+		scenario.StartSpread, scenario.HealthyRounds, scenario.Faults[0].HasWrongTimeServer = time.Second, 30, hasWrongTimeServer
+		result := runScenario(t, scenario)
+		blocks := listBlocksAfter(result, steadyTime)
+		if count := countExtraPeriods(blocks); count > 3 {
+			t.Errorf("%d of %d rounds needed a second period with hasWrongTimeServer=%t, expected at most 3", count, len(blocks), hasWrongTimeServer)
+		}
+		requireBatches(t, blocks)
+		expectTrueTime(t, listBlocksAfter(result, scenario.HealAt+20*time.Second))
 	}
-	requireBatches(t, blocks)
 }
 
 func TestCorrectClockThatStartsLateKeepsLedgerTime(t *testing.T) {

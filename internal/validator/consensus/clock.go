@@ -53,6 +53,9 @@ type clock struct {
 	wallStableAt time.Duration
 	// ledgerOrigin extrapolates the head's timestamp.
 	ledgerOrigin protocol.Time
+	// restartOrigin is ledgerOrigin at the last block that the validator cannot have voted for since its start. It stands in
+	// for the samples that a restart loses.
+	restartOrigin protocol.Time
 	// samples are the origins of certified blocks' timestamps at the arrival of their proposals. They do not involve the
 	// wall clock, so a jump of that clock shows at once.
 	samples percentile.Window[protocol.Time]
@@ -132,18 +135,30 @@ func (c *clock) getReportedTime() protocol.Time {
 	return c.getTime()
 }
 
-func (c *clock) setHeadTimestamp(timestamp protocol.Time) {
+func (c *clock) setHeadTimestamp(timestamp protocol.Time, isRestarting bool) {
 	c.ledgerOrigin = computeOrigin(timestamp, c.monotonic)
+	if isRestarting {
+		c.restartOrigin = c.ledgerOrigin
+	}
 }
 
 // isTooLate reports whether a new block's timestamp would move ledger time ahead. Peers' clocks count, so that slow
 // clocks do not block the proposals of the rest: by maxPeerLead, or as far as the samples agree.
 func (c *clock) isTooLate(timestamp protocol.Time) bool {
-	limit := c.origin + maxPeerLead
+	limit := max(c.origin, c.restartOrigin) + maxPeerLead
 	if c.samples.Len() >= minClockSampleCount {
 		limit = max(limit, c.samples.Get(60))
 	}
 	return !c.isConfirmed() || timestamp > c.readAt(min(max(c.origin, c.peerOrigin), limit))+MaxClockSkew
+}
+
+// getProposalTime returns the local time, or the time of an honest third of stake that would refuse it. The samples must show
+// that ledger time is behind already, so slow clocks cannot date the first block after a halt.
+func (c *clock) getProposalTime() protocol.Time {
+	if c.peerLag > maxTimestampLag && c.samples.Len() >= minClockSampleCount && c.origin > c.samples.Get(60)+MaxClockSkew {
+		return c.readAt(max(c.origin-c.peerLag, c.samples.Get(60)))
+	}
+	return c.getTime()
 }
 
 // isTooEarly reports whether a new block's timestamp would settle transfers that expired during a halt. The clocks of
@@ -255,6 +270,11 @@ func (c *clock) getWallOffset() time.Duration {
 
 // seemsAhead reports whether the samples show a clock that is ahead, or proposals that arrive late.
 func (c *clock) seemsAhead() bool { return c.getScheduleOffset() < -maxClockStep }
+
+// needsProbes reports whether peers' times could confirm the clock, a lead that the samples show, or a jump of the wall clock ahead.
+func (c *clock) needsProbes() bool {
+	return !c.isConfirmed() || c.seemsAhead() || c.wallOrigin > c.origin+maxClockStep
+}
 
 // addProbedTime takes the Time of the reply to a probe that was sent at sentAt.
 func (c *clock) addProbedTime(peer protocol.ValidatorID, peerTime protocol.Time, sentAt time.Duration) {

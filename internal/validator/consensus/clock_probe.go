@@ -12,7 +12,7 @@ const (
 	leadProbeInterval        = 10 * time.Second
 )
 
-// clockProber asks peers for their time while the clock is unconfirmed, or seems to be ahead.
+// clockProber asks peers for their time while clock.needsProbes.
 type clockProber struct {
 	// key is 0 while the clock needs no probes.
 	key     uint64
@@ -21,7 +21,7 @@ type clockProber struct {
 
 func (c *Core) advanceClockProbe() {
 	prober, epoch := &c.clockProber, c.current.epoch
-	if c.clock.isConfirmed() && !c.clock.seemsAhead() {
+	if !c.clock.needsProbes() {
 		prober.key = 0
 		clear(c.clock.probedOrigins)
 		return
@@ -38,7 +38,7 @@ func (c *Core) advanceClockProbe() {
 		c.clock.comparePeerClocks(epoch)
 	}
 	c.setTimer(&prober.probeAt, interval)
-	if c.clock.isConfirmed() && !c.clock.seemsAhead() {
+	if !c.clock.needsProbes() {
 		return
 	}
 	if prober.key == 0 {

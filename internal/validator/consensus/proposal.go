@@ -105,7 +105,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 			Ancestors:      c.listAncestorManifests(r),
 			ParentHash:     r.parentHash,
 			Period:         p.Period,
-			Timestamp:      max(r.parent.Header.Timestamp+1, c.clock.getTime()),
+			Timestamp:      max(r.parent.Header.Timestamp+1, c.clock.getProposalTime()),
 			Proposer:       r.epoch.self.ID,
 			ProposerProof:  own.proof,
 			ProposerResult: own.seats.Result,

@@ -169,7 +169,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	previous, hash := c.current, head.Header.Hash(c.network)
 	c.head = head
 	c.timing.interval = c.parameters.GetRoundInterval(&head.Header)
-	c.clock.setHeadTimestamp(head.Header.Timestamp)
+	c.clock.setHeadTimestamp(head.Header.Timestamp, !c.restart.isComplete || head.Header.Height < c.restart.fence.Round)
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
 		c.extension.addQuorumDelaySample(previous.period)
