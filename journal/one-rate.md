@@ -32,5 +32,33 @@ which avoid silent relays. Of five seeds with selective shards that added 4.6 to
 
 Repairs do not count in the load. They would raise the rate, and subtracting them again changes nothing at a gain of 1.
 
-**Open.** With shared queues of 5 ms, `small-uplinks` does not carry its load even before the fault, with these rules or the earlier ones. A fifth of the shards are lost at a third of the link's rate,
-so a lower rate of batches does not help. The likely cause is that each relay sends a shard to all peers in one burst.
+On a quiet host with 32 cores, `shared-uplinks-96` then drained in 21.0 and 19.5 s, with later gaps of 3.7 and 2.6 s. The fourth release took 50 to 65 s.
+
+## Open: shared queues of 5 ms
+
+That scenario drains in 58.8 s (one run), and `small-uplinks` does not carry its load even before the fault, with these rules or the earlier ones. A relay sends a shard to all peers in one burst, of 115 KB among 96 validators,
+and the queue holds 250 KB. So packets are lost at any rate of batches. One simulated run of each pacer, which was changed for every validator:
+
+| Pacer | Packets dropped each second, before the fault | Backlog 24 s after the heal, of 58 MB |
+| --- | --- | --- |
+| Today's: a burst of at least 256 KiB | 3,600 to 6,500 | 69 MB |
+| A burst of 32 KiB | 480 to 1,300 | 29 MB |
+| That, and at most 11.5 MB/s | 40 to 320 | 34 MB |
+
+The small burst was not kept. A late timer would then bound the rate, which the simulator does not model, so it must apply only behind such a queue. The pacer's pulses did not find this one,
+and its loss sample needs a sixth of the packets, where 2% were lost. Using the small burst only after an overflowed pulse therefore changed nothing. The calm delivery ratio, 0.95 against 0.98, does show it.
+
+## Open: validators on starved hosts
+
+On 250 hosts whose median steal time was 16%, the first block came 1.7 s after the heal, and the backlog left at about 6,700 transfers/s. But the p99 was 25 to 60 s even before the fault.
+Each of the eight slowest transfers had tried only one host, whose validators mostly answered `unavailable`: that client has nowhere else to go. The other answers were `pending` for 5 s each.
+The run kept no gauges, so these causes come from reading the code:
+
+- A starved validator's own workers lower its capacity to 256 KiB/s, of which a gateway has about a hundredth, although the network is idle. The earlier cap applied only after a halt or behind a large backlog, so this is new.
+- Its forwards leave the window only once it has validated their batch, and its late blocks look overdue, which pauses it.
+- It takes no submission back from a failed batch while it is a block behind, and it stays ready until it is three behind.
+
+It should refuse once its own queue is seconds old while blocks arrive, and hand what it has accepted to the batcher without a window. Neither is built.
+
+With 120 real validators on three saturated cores, this build and the fourth release certified 9,264 and 9,213 of 9,935 transfers, and this one received 22% more bytes. With 110 on two cores they certified 3,873 and 6,371 of 8,983.
+Each is one run on a busy host. A smaller forward window, one batcher for all, and no forwards in rounds over 4 s each changed the certified count by 5% or less in the simulator.
