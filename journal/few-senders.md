@@ -19,3 +19,6 @@ With the real consensus and 48 validators, a halt of 15 s drained in 18.2 and 18
 **Copies.** Seed 52 sent 1.27 bytes for each payload byte, against a limit of 1.25. Deferring a missed forward, a smaller release and a longer memory of a firm's backlog gave 1.27, 1.27 and 1.26.
 Counting the copies by sender showed the cause: a partition had separated a firm's two gateways, so each owned every transaction, and both sent them in the same order.
 The owner is now decided again at the cut, which gives 1.20.
+
+**Turns by height.** A turn first started with the first block in each second of ledger time. A faulty proposer can set that time 5 s ahead, after which honest blocks add 1 ms and start no turn.
+In a unit test with rounds of 250 ms, a proposer of one block in 13 was then the batcher at 982 of 1,000 heights. The height now decides, so slow rounds lengthen a turn.

@@ -15,7 +15,7 @@ const (
 	overdueMargin = time.Second
 	// maxDeferredBlocks bounds the overdue blocks that a deferral waits for. A halt is one overdue block.
 	maxDeferredBlocks = 3
-	// With BlockApplied.HasTimedTurns, a turn starts with the first block in each turnDuration of ledger time.
+	// With BlockApplied.HasTimedTurns, a turn has the rounds that are scheduled in turnDuration.
 	turnDuration = time.Second
 )
 
@@ -62,8 +62,9 @@ func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int
 		c.resumeTimes[0] = now
 	}
 	c.roundDurations.Add(now - c.lastBlockTime)
-	turnMillis := protocol.Time(turnDuration.Milliseconds())
-	startsTurn = !block.HasTimedTurns || block.Timestamp/turnMillis != c.head.Timestamp/turnMillis
+	// The height decides, because a faulty proposer could choose timestamps with which only its own blocks start turns.
+	turnBlockCount := uint64(max(turnDuration/block.RoundInterval, 1))
+	startsTurn = !block.HasTimedTurns || block.Height%turnBlockCount == 0
 	if startsTurn {
 		copy(c.proposers[1:], c.proposers[:])
 		c.proposers[0] = block.Proposer

@@ -29,3 +29,28 @@ func TestTimedTurnsKeepTheBatcherForASecondOfShortRounds(t *testing.T) {
 		}
 	}
 }
+
+// A faulty proposer can set ledger time 5 s ahead, after which each honest block adds only 1 ms.
+func TestTimestampsOfAFaultyProposerDoNotSelectTheBatcher(t *testing.T) {
+	const interval, maxLead, blockCount = 250 * time.Millisecond, 5 * time.Second, 1000
+	// faultyID proposes one block in faultyPeriod.
+	const faultyID, faultyPeriod = 0, 13
+	c, faultyCount := newChain(BlockApplied{RoundInterval: interval}, 0), 0
+	for height := uint64(1); height <= blockCount; height++ {
+		now := time.Duration(height) * interval
+		block := BlockApplied{
+			Height: height, Timestamp: max(protocol.Time(now.Milliseconds()), c.head.Timestamp+1),
+			Proposer: protocol.ValidatorID(height % faultyPeriod), RoundInterval: interval, HasTimedTurns: true,
+		}
+		if block.Proposer == faultyID {
+			block.Timestamp = protocol.Time((now + maxLead).Truncate(time.Second).Milliseconds())
+		}
+		c.appendBlock(now, block, 0)
+		if c.getBatcher() == faultyID {
+			faultyCount++
+		}
+	}
+	if limit := 2 * blockCount / faultyPeriod; faultyCount > limit {
+		t.Errorf("the faulty proposer was the batcher at %d of %d heights, expected at most %d", faultyCount, blockCount, limit)
+	}
+}
