@@ -12,7 +12,6 @@ import (
 func TestTransactionThatExpiresDuringAHaltLeavesTheQueue(t *testing.T) {
 	f := newFixture(t)
 	f.isHalted = true
-	f.isHalted = true
 	// No quorum acknowledges this one, so the window closes.
 	f.handleEvent(dataplane.TransactionSubmitted{Transaction: newTransaction(slices.Repeat([]byte{1}, 60_000))})
 	f.advanceTime(3 * time.Second)

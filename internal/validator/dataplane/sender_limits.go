@@ -138,8 +138,12 @@ func (l *senderLimits) admitBatch(sender *peer, byteCount int) bool {
 		l.takeTokens(l.smallBatches.obtain(sender.firm.id), firmRate, smallBatchBurstSeconds*firmRate, 1)
 }
 
-// admitForward charges a forwarded transaction of byteCount.
+// admitForward charges a forwarded transaction of byteCount. It refuses all once a block has been overdue for lossTimeout,
+// because queued forwards do not age then, and honest validators have stopped forwarding.
 func (l *senderLimits) admitForward(forwarder *peer, byteCount int) bool {
+	if l.chain.isBlockOverdue(l.now - lossTimeout) {
+		return false
+	}
 	state, bytesPerSecond := l.senders.obtain(forwarder.id), receiverTolerance*l.computeMaxForwardRate()
 	return !state.forwardPenalty.isActive(l.now) && l.takeTokens(&state.forwardedBytes, bytesPerSecond, bytesPerSecond, byteCount)
 }

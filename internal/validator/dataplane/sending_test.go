@@ -109,6 +109,19 @@ func TestBatcherTakesABoundedRateOfEachValidatorsForwards(t *testing.T) {
 	}
 }
 
+func TestForwardsOfAFaultyValidatorAreBoundedDuringAHalt(t *testing.T) {
+	const haltDuration, transactionBytes = 2 * time.Minute, 20_000
+	c := newTestCore(8, 2)
+	c.applyTestBlock(0)
+	c.runMaintenance(haltDuration, true, func() {
+		c.handleMessage(2, &Forward{Transactions: []*Transaction{newTestTransaction(c.random.Uint64(), 0, transactionBytes)}})
+	})
+	limit := int(10 * receiverTolerance * c.computeMaxForwardRate())
+	if byteCount := c.queue.getByteCount(); byteCount > limit {
+		t.Errorf("%d forwarded bytes wait after a halt of %v, expected at most %d", byteCount, haltDuration, limit)
+	}
+}
+
 func TestParityOfABacklogCoversOnlyAPartOfTheLoss(t *testing.T) {
 	c := newTestCore(8, 2)
 	c.reception.conditions.deliveryRatio = 0.6
