@@ -25,6 +25,7 @@ So an honest distributor remains, whose shards show the others that a faulty one
 - Lateness was first measured against the broadcast's spread. A test with a sibling 400 ms late failed, because the spread starts as wide, and a slow sibling widens it. The measure is now 100 ms after the first quarter of the shards.
 - A distributor first had to pass half of the mean. Then one foreign firm could send its own shards, even cheap parity, through one member, and make all others suspects: about six copies on every uplink.
   Now only needed shards count, and the measure is what a majority of the site reached. Passing under a sixteenth of the mean still fails.
+- A distributor first passed on every valid shard that was addressed to it. One faulty relay could then make it send the load once for each sibling. Each relay now has a budget of twice what an honest one can use.
 
 ## Repairs and fetches
 

@@ -32,6 +32,11 @@ func FuzzHandleMessages(f *testing.F) {
 		&dataplane.AvailabilityQuery{Nonce: 1, HashPrefixes: acknowledgment.HashPrefixes},
 		&dataplane.AvailabilityReply{Nonce: 1, Held: erasure.IndexSet{1}},
 		acknowledgment,
+		&dataplane.ShardMessage{Kind: dataplane.KindRelayed, Hop: dataplane.HopIntoSite, Shard: codeword.GetShard(2)},
+		&dataplane.ShardMessage{Kind: dataplane.KindRepaired, Hop: dataplane.HopWithinSite, Relay: validatorCount - 1, Shard: codeword.GetShard(0)},
+		&dataplane.SuspectList{Sequence: 1, Suspects: []protocol.ValidatorID{0, relayID, 0xffff}},
+		&dataplane.BatchNotice{Hash: describeBatch([]byte{1}).Hash, IsHeld: true},
+		&dataplane.Heartbeat{},
 		&dataplane.Unsubscribe{},
 	} {
 		f.Add(appendRecord(nil, batcherID, message))

@@ -54,6 +54,7 @@ type reception struct {
 	stuck       map[*peer]stuckBroadcasts
 	senders     table[protocol.ValidatorID, broadcastState]
 	servedBytes table[protocol.FirmID, *rate.Limiter]
+	passedBytes table[protocol.ValidatorID, *rate.Limiter]
 	// echoedTime is the start of the latest own broadcast of which a relay has returned a shard.
 	echoedTime time.Duration
 }
@@ -106,6 +107,7 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 	// The siblings lack the same shards, and wait for this validator's repair.
 	isRepairReply := shouldStore && a.repairCount > 0 && message.Kind == KindRepaired && !r.sites.isSibling(from)
 	shouldPass := (message.Hop == HopIntoSite || isRepairReply) && a.state != stateReleased && !a.passed.Has(shard.Index)
+	shouldPass = shouldPass && (isRepairReply || r.admitPass(from, shard.ComputeEncodedBytes()))
 	if shouldStore && !a.codeword.Add(shard) || (shouldRelay || shouldPass) && !shouldStore && !a.codeword.Verify(shard) {
 		r.limits.recordInvalidShard(from)
 		r.sites.monitor.RecordInvalidShard(r.now, from.id)
@@ -133,6 +135,20 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 			r.sites.recordTimelyShard(from, message.Hop)
 		}
 	}
+}
+
+// computeMaxRelayShare returns the share of all shards that one validator relays at most.
+func (r *reception) computeMaxRelayShare() float64 {
+	// With few firms, the cap on one firm's relays gives a small firm's validators more than an even share.
+	return relayShareFactor * max(1/float64(len(r.current)), 1/float64(maxFirmShareInverse*r.firmCount))
+}
+
+// admitPass charges relay for a shard of byteCount that is passed to every sibling. A faulty relay could otherwise
+// make this validator the distributor of all shards, and so send the load once for each sibling.
+func (r *reception) admitPass(relay *peer, byteCount int) bool {
+	distributorCount := max(len(r.sites.router.ListOwnDistributors()), 1)
+	bytesPerSecond := receiverTolerance * r.computeMaxRelayShare() * max(r.capacity.getRate(), minSurgeLoad) / float64(distributorCount)
+	return r.takeTokens(r.passedBytes.obtain(relay.id), bytesPerSecond, max(bytesPerSecond, minBatchBytes), byteCount)
 }
 
 // findRelay returns the validator that relayed or assigned message, or nil if from may not send it. A sibling's word
@@ -201,9 +217,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 	if first := r.unfinished[a.HashPrefix]; first == nil || first.sender == sender {
 		r.unfinished[a.HashPrefix] = a
 	}
-	// With few firms, the cap on one firm's relays gives a small firm's validators more than an even share.
-	evenShare := max(1/float64(len(r.current)), 1/float64(maxFirmShareInverse*r.firmCount))
-	state.relayTokens = min(state.relayTokens+relayShareFactor*evenShare*float64(a.ShardCount), maxRelayTokens)
+	state.relayTokens = min(state.relayTokens+r.computeMaxRelayShare()*float64(a.ShardCount), maxRelayTokens)
 	state.collectingBytes += a.Length
 	r.limits.addHeldCharge(sender, computeCharge(a.Length))
 	r.shares.recordBroadcast(sender, a.countShardBytes(), report)

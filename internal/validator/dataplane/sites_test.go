@@ -423,3 +423,47 @@ func TestSiteMessagesFitOneDatagramAndAreDecoded(t *testing.T) {
 		}
 	}
 }
+
+// Each passed shard costs the distributor a copy for each sibling, so one relay could otherwise fill its link.
+func TestDistributorPassesABoundedShareOfOneRelaysShards(t *testing.T) {
+	const memberCount, firmSize, batchCount = 480, 32, 100
+	const faultyRelayID, honestRelayID, senderID = 100, 200, 300
+	core := dataplane.New(dataplane.Config{
+		OpenCodeword: func(_ *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
+			return markedCodeword{shard.Header}
+		},
+		FirstSequence: 1, Head: dataplane.BlockApplied{RoundInterval: time.Minute, NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, 2)),
+	}, 0)
+	snapshot, sites := new(protocol.Snapshot), dataplane.SitesChanged{Site: "london"}
+	for id := range protocol.ValidatorID(memberCount) {
+		snapshot.Validators = append(snapshot.Validators, protocol.Validator{ID: id, Firm: protocol.FirmID(id / firmSize), Stake: 100})
+		sites.Peers = append(sites.Peers, dataplane.SitePeer{ID: id, Site: sites.Site})
+	}
+	core.Handle(0, dataplane.ValidatorsChanged{Snapshot: snapshot, IsMember: true})
+	core.Handle(0, sites)
+
+	passedCounts := make(map[protocol.ValidatorID]uint64)
+	for batchIndex := range uint64(batchCount) {
+		now := time.Duration(batchIndex) * 5 * time.Millisecond
+		header := erasure.Header{
+			ID: erasure.ID{Batcher: senderID, Sequence: batchIndex + 1}, HashPrefix: batchIndex,
+			Length: siteDataShards * erasure.MaxPayloadBytes / 128, ShardCount: siteShards,
+		}
+		for index := range siteShards {
+			relay := protocol.ValidatorID(faultyRelayID)
+			if index == 0 && batchIndex%10 == 0 {
+				relay = honestRelayID
+			}
+			earlierCount := core.GetStatistics().PassedShards
+			message := &dataplane.ShardMessage{Kind: dataplane.KindRelayed, Hop: dataplane.HopIntoSite, Shard: erasure.Shard{Header: header, Index: index}}
+			core.Handle(now, &dataplane.MessageReceived{From: relay, Message: message})
+			passedCounts[relay] += core.GetStatistics().PassedShards - earlierCount
+		}
+	}
+	if count, limit := passedCounts[faultyRelayID], uint64(batchCount*siteShards/firmSize); count > limit {
+		t.Errorf("%d shards of the faulty relay were passed, expected at most %d", count, limit)
+	}
+	if count, expected := passedCounts[honestRelayID], uint64(batchCount/10); count != expected {
+		t.Errorf("%d shards of the honest relay were passed, expected %d", count, expected)
+	}
+}
