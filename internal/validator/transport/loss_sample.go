@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	lossPingCount, lossPingInterval = 35, 5 * time.Millisecond
 	// overflowLossRate more of them than of the trains' pings are lost if bursts overflow the queue.
 	overflowLossRate = 1.0 / 6
+	// The excess must also be noiseDeviations standard deviations of the path's random loss in one sample.
+	noiseDeviations = 4
 	// A backlog postpones the next sample by lossRetryDelay.
 	lossRetryDelay = time.Second
 )
@@ -113,7 +116,8 @@ func (s *lossSample) computeLossRate() float64 {
 func (c *RateControl) finishLossSample(now instant) {
 	s := &c.loss
 	pathLossRate := 1 - float64(s.trainPongCount)/float64(max(s.trainPingCount, 1))
-	if lossRate := s.computeLossRate() - pathLossRate; lossRate >= overflowLossRate {
+	noise := noiseDeviations * math.Sqrt(pathLossRate*(1-pathLossRate)/lossPingCount)
+	if lossRate := s.computeLossRate() - pathLossRate; lossRate >= max(overflowLossRate, noise) {
 		usedRate := float64(s.last.sentBytes-s.first.sentBytes) / (s.last.sentAt - s.first.sentAt).Seconds()
 		carriedRate := max(usedRate*(1-lossRate), usedRate/slowPulseFactor, initialSendBytesPerSecond)
 		c.pacer.setRate(min(int(carriedRate), c.pacer.bytesPerSecond), now)

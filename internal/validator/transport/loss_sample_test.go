@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -30,6 +31,34 @@ func TestOnlyLossThatBurstsCauseLowersTheRate(t *testing.T) {
 		control.finishLossSample(2 * time.Second)
 		if rate := control.GetRate(); rate != testCase.expectedRate {
 			t.Errorf("after %s the rate is %d, expected %d", name, rate, testCase.expectedRate)
+		}
+	}
+}
+
+func TestHeavyRandomLossRarelyLowersTheRate(t *testing.T) {
+	const initialRate, sampleCount, trainPingCount = 90_000_000, 1000, 200
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, lossRate := range []float64{0.02, 0.1, 0.2, 0.35, 0.5} {
+		loweredCount := 0
+		for range sampleCount {
+			control := RateControl{pacer: NewPacer(initialRate)}
+			control.loss = lossSample{last: pingTrain{sentAt: time.Second, sentBytes: 20_000_000}, trainPingCount: trainPingCount}
+			for range trainPingCount {
+				if random.Float64() >= lossRate {
+					control.loss.trainPongCount++
+				}
+			}
+			for index := range lossPingCount {
+				id := protocol.ValidatorID(index % samplePeerCount)
+				control.loss.pings = append(control.loss.pings, lossPing{id: id, isAnswered: random.Float64() >= lossRate})
+			}
+			control.finishLossSample(2 * time.Second)
+			if control.GetRate() < initialRate {
+				loweredCount++
+			}
+		}
+		if limit := sampleCount / 50; loweredCount > limit {
+			t.Errorf("at a round-trip loss of %v, %d of %d samples lowered the rate, expected at most %d", lossRate, loweredCount, sampleCount, limit)
 		}
 	}
 }
