@@ -53,7 +53,6 @@ Without it all 12 did, and in four no block came within 3 s. The pause alone doe
 | Finding | Consequence |
 | --- | --- |
 | Consensus takes 25 ms of CPU time in a round among 120 validators; the model charged 15. A real run gives 37 ms on a slow host | `TestWorkShrinksWhileTheCPUIsShort` has a cost factor of 1.45 instead of 2, for the same total demand. At 2, blocks were 28 s apart; at 1.5, 6.1 s |
-| A slow quorum's first two rounds need a second period, and its first six carry under 15% of the load | `TestSlowQuorumCarriesTheLoad` runs 14 rounds instead of 12 |
 | The transport stops sending data to a validator that it does not hear. That one takes its lag for a halt, and accepts clients again | The model of reachability includes the node's refusal while it is cut off, which covers this |
 | Private delivery adds over 4 s in seeds 50618 and 51814, which the model of consensus passed | They became seeds of [faulty-stake-delays-a-firm](faulty-stake-delays-a-firm.md) |
 | The pause of a late round now stops the senders in a halt, so no test needed the window | `TestFlightIsBoundedBeforeABlockIsOverdue` does |

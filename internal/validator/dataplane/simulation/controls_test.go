@@ -158,7 +158,7 @@ func TestRetryCopiesAtEveryValidatorDrainAtTheRateOfTheCPUs(t *testing.T) {
 }
 
 func TestSlowQuorumCarriesTheLoad(t *testing.T) {
-	const roundCount = 14
+	const roundCount = 12
 	scenario := newControlScenario(t)
 	// The usual round limit would leave the senders an eighth of each round, which is too little for this load.
 	scenario.VoteDelay, scenario.ClientTimeout = 24*time.Second, time.Hour

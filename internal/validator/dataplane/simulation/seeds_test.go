@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"reflect"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,21 +68,31 @@ func TestPinnedSeeds(t *testing.T) {
 }
 
 // In these seeds, faulty stake has delayed an honest firm's transfers by over two rounds. Runs are chaotic, so any change
-// to consensus or the transport can make one of them pass while the bug remains.
+// to consensus or the transport can change which of them fail. Their number is bounded instead.
 func TestSeedsOfOpenBugs(t *testing.T) {
 	if !*runsOpenSeeds {
 		t.Skip("pass -open-seeds to run")
 	}
-	var delay error
-	for _, seed := range []uint64{203, 50618, 51814, 80440} {
-		for _, violation := range Run(Generate(seed)).Violations {
-			if violation.Check != CheckNoSmallTarget {
-				t.Errorf("seed %d: %v", seed, violation)
+	const maxFailedCount = 4
+	seeds := []uint64{47, 203, 50618, 51814, 80440, 80768, 80833, 208958, 210621}
+	delays := make([]error, len(seeds))
+	var runs sync.WaitGroup
+	for index, seed := range seeds {
+		runs.Go(func() {
+			for _, violation := range Run(Generate(seed)).Violations {
+				if violation.Check != CheckNoSmallTarget {
+					t.Errorf("seed %d: %v", seed, violation)
+				}
+				delays[index] = fmt.Errorf("seed %d: %v", seed, violation)
 			}
-			delay = errors.Join(delay, fmt.Errorf("seed %d: %v", seed, violation))
-		}
+		})
 	}
-	require.ExpectFailure(t, "faulty-stake-delays-a-firm", delay)
+	runs.Wait()
+	delays = slices.DeleteFunc(delays, func(delay error) bool { return delay == nil })
+	if len(delays) > maxFailedCount {
+		t.Errorf("%d seeds failed, expected at most %d: %v", len(delays), maxFailedCount, delays)
+	}
+	require.ExpectFailure(t, "faulty-stake-delays-a-firm", errors.Join(delays...))
 }
 
 func TestResultDependsOnlyOnTheSeed(t *testing.T) {
