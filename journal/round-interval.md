@@ -42,12 +42,15 @@ Each keeps its value at 2 s.
 | Lag at which reads and submissions get `unavailable`, and its alert | 1.25 s | Over 5 blocks, and over 10 s by the schedule or by the head's age |
 | Lead of `min_height` that a submission need not wait for | 0.5 s | 4 s |
 | Blocks that prove a cursor unknown | 0.5 s | 2 s |
-| Lag at which a validator downloads a checkpoint, which grows with all history | 64 s | 512 s, unless it lacks more blocks than it has |
+| Lag at which a validator downloads a checkpoint, which grows with all history | 64 s | 512 s, or an eighth of its height if that is less |
 | Time to write a state of 200 million balances | 48 s, after a random delay of up to 43 s | 384 s, after up to 5 s |
 | Blocks on the disk with an archive | 3 hours | 25 hours |
 | Rows compared with a checkpoint | Up to 40,000 a second | 5,000 |
 | Wait for a slow sibling in catch-up | 125 ms | 1 s |
 | Lag at which the Go client leaves a validator | Two probes, 0.25 to 0.5 s | 875 ms |
+
+The checkpoint's lead was first capped at the whole height, as if a block cost as much in a checkpoint as in catch-up. A checkpoint has 22 bytes for each transfer, and imports at over
+2 million transfers/s. Catch-up downloads the signed batches, and executes them. The factor 8 is an estimate from that, and the break-even point was not measured.
 
 The TypeScript client counts no blocks. The connector's marker timeout reads the interval again after 10 s.
 

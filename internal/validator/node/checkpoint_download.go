@@ -18,6 +18,9 @@ const (
 	// After catchUpStallTimeout without a block, any checkpoint above the head is worth a download. Peers may have the blocks up to
 	// it only in archives that are down.
 	catchUpStallTimeout = 20 * time.Second
+	// catchUpCostFactor estimates how many blocks of a checkpoint cost as much as one block of catch-up. A checkpoint has about 22 bytes
+	// for each transfer and 89 for each block. Catch-up downloads whole batches and certificates, and verifies and executes them.
+	catchUpCostFactor = 8
 )
 
 // checkpointDownload is a statesync.Remote over the validator's peers. It reads only the head of the node's ledger, which may be closed.
@@ -55,10 +58,10 @@ func (d *checkpointDownload) trackCatchUp() (claimedHeight uint64) {
 }
 
 // computeCheckpointLead returns the blocks by which a checkpoint must lead head. Shorter rounds keep the duration of
-// referenceLead, because a download grows with the whole history. So a validator need not lack more blocks than it has.
+// referenceLead, because a download grows with the whole history, unless downloading that costs less than the missing blocks.
 func computeCheckpointLead(parameters *protocol.Parameters, head *protocol.Header, referenceLead uint64) uint64 {
 	scaledLead := parameters.CountRounds(head, time.Duration(referenceLead)*protocol.DefaultRoundInterval)
-	return max(referenceLead, min(scaledLead, head.Height))
+	return max(referenceLead, min(scaledLead, head.Height/catchUpCostFactor))
 }
 
 // isCheckpointAhead reports whether a header at height commits to a checkpoint that is worth a download.

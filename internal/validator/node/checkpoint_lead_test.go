@@ -15,7 +15,8 @@ func TestCheckpointLeadKeepsItsDurationAtShortRounds(t *testing.T) {
 		{protocol.Header{Height: 1_000_000}, 256},
 		{protocol.Header{Height: 1_000_000, RoundIntervalMillis: 10_000}, 256},
 		{protocol.Header{Height: 1_000_000, RoundIntervalMillis: 250}, 2048},
-		{protocol.Header{Height: 500, RoundIntervalMillis: 250}, 500},
+		{protocol.Header{Height: 4000, RoundIntervalMillis: 250}, 500},
+		{protocol.Header{Height: 2000, RoundIntervalMillis: 50}, 256},
 		{protocol.Header{Height: 10, RoundIntervalMillis: 250}, 256},
 	} {
 		if actual := computeCheckpointLead(&parameters, &test.head, defaultMinCheckpointLead); actual != test.expected {
