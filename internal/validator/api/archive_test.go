@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
@@ -20,28 +22,62 @@ type trustingPeers struct{ ledger.HistoryPeers }
 
 func (trustingPeers) VerifyCertificate(*protocol.CertifiedBlock) error { return nil }
 
-// newArchiveOutageFixture returns the ID of a transfer of firm 1 that only the lost archive has.
-func newArchiveOutageFixture(t *testing.T) (*fixture, protocol.TransferID) {
+const archiveDirectory = "/archive"
+
+// newArchiveFixture returns the ID of a transfer of firm 1 in each of the first two segments, which only the archive has.
+func newArchiveFixture(t *testing.T) (*fixture, [2]protocol.TransferID) {
 	f, directory := newFixture(t), t.TempDir()
-	config := &archive.Config{Directory: "/archive", KeyFile: filepath.Join(directory, "key"), LocalBlocks: 16}
+	config := &archive.Config{Directory: archiveDirectory, KeyFile: filepath.Join(directory, "key"), LocalBlocks: 16}
 	f.check(f.disk.MakeDirectory(config.Directory))
 	f.check(os.WriteFile(config.KeyFile, []byte(strings.Repeat("12", 32)), 0o600))
 	f.check(f.ledger.Archiver.OpenArchive(config))
-	used := f.signAsFirm1()
-	f.commitBlock(used)
+	var usedIDs [2]protocol.TransferID
+	for index := range usedIDs {
+		used := f.signAsFirm1()
+		usedIDs[index] = used.EntryKey(0).ID
+		f.commitBlock(used)
+		for range f.getSegmentBlocks() {
+			f.commitBlock()
+		}
+	}
 	var archiver sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
 	archiver.Go(func() { f.ledger.Archiver.RunHistory(ctx, trustingPeers{}, slog.New(slog.DiscardHandler)) })
-	require.WaitUntil(t, "block 1 is archived", func() bool {
+	require.WaitUntil(t, "two segments are archived", func() bool {
 		f.commitBlock()
-		return f.ledger.HasArchivedEntries()
+		return f.ledger.Archiver.GetHistoryStatus().FloorHeight >= 2*f.getSegmentBlocks()
 	})
 	cancel()
 	archiver.Wait()
-	for _, path := range f.disk.ListFiles(config.Directory) {
-		f.check(f.disk.Remove(path))
+	return f, usedIDs
+}
+
+func (f *fixture) getSegmentBlocks() uint64 {
+	return f.server.genesis.Parameters.GetCheckpointInterval()
+}
+
+// removeArchiveObjects removes those whose path contains pathPart.
+func (f *fixture) removeArchiveObjects(pathPart string) {
+	for _, path := range f.disk.ListFiles(archiveDirectory) {
+		if strings.Contains(path, pathPart) {
+			f.check(f.disk.Remove(path))
+		}
 	}
-	return f, used.EntryKey(0).ID
+}
+
+// newArchiveOutageFixture returns the ID of a transfer of firm 1 that only the lost archive has.
+func newArchiveOutageFixture(t *testing.T) (*fixture, protocol.TransferID) {
+	f, usedIDs := newArchiveFixture(t)
+	f.removeArchiveObjects("/")
+	return f, usedIDs[0]
+}
+
+func TestBlockPageEndsBeforeAnUnavailableBlock(t *testing.T) {
+	f, _ := newArchiveFixture(t)
+	f.removeArchiveObjects("/0000000001-")
+	expectedCount := int(f.getSegmentBlocks())
+	expectEqual(t, "block count", len(decodeReply[client.BlockPage](f, f.get("/v1/blocks?limit=1000")).Blocks), expectedCount)
+	f.expectProblem(f.get(fmt.Sprintf("/v1/blocks?from=%d", expectedCount+1)), client.CodeUnavailable)
 }
 
 func TestUnapprovedGroupDoesNotRevealAnIDWhileTheArchiveIsDown(t *testing.T) {

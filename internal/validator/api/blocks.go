@@ -90,6 +90,9 @@ func (s *Server) writeBlockPage(c *call, field string, emitBlock func(block *wir
 		reader := blockPageReader{server: s}
 		for height := from; height <= last && !reader.isOverdue(); height++ {
 			block, err := reader.readBlock(height)
+			if height > from && ledger.IsBlockUnavailable(err) {
+				return nil // The request for the next page gets err, with its status.
+			}
 			if err != nil {
 				return err
 			}
