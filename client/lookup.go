@@ -33,7 +33,7 @@ func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids 
 }
 
 // SearchTransfers returns, for up to MaxSearchIDs IDs, the records of firm and those of the settled transfers of any other
-// firm to it. An omitted one may get a position later.
+// firm to it. An omitted one may get a position later. Another firm's validator gives CodeForbidden.
 func (c *Client) SearchTransfers(ctx context.Context, firm protocol.FirmID, ids []protocol.TransferID) (*LookupResponse, error) {
 	texts := make([]string, len(ids))
 	for index, id := range ids {

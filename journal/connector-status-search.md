@@ -11,10 +11,11 @@ On a validator with an archive, each refused key also read a decoy from the arch
 | **`GET /v1/firms/{firm}/transfers/{ids}`** | Chosen. The validator tests all firms' keys in one pass over its index, and reads only the used ones |
 
 An own record with a position never changes, so it needs no second read. An own ID without one may be pending, and is read singly. So a received payment takes two reads.
-A validator without the route gets the single reads.
+A validator that lacks or refuses the route gets the single reads.
 
-**Concealment.** An error of the archive must not show that another firm has used an ID, so a search reads one decoy. The validator's own firm can export every block, and gets none.
-Its status requests for recent payments therefore do not depend on the archive.
+**Concealment.** Only the validator's own firm may search, because it can export every block. Its status requests for recent payments so do not depend on the archive.
+Other firms first got one decoy for each search. That leaked: a cached entry took the decoy's turn, and with the archive down a second ID then gave 503 if it was used and 200 if not.
+A decoy for each ID would still show, by the number of reads, that several firms have used it, as the banks of a chain do with one UETR.
 
 **Overload.** At most 512 transactions are answered at a time, and the next request is refused at once. The queue for lookups is then short enough that every admitted request ends.
 

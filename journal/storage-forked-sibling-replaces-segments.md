@@ -21,6 +21,8 @@ Names with the hash were first rejected, because a validator that executes its a
 | Walk back from the floor's hash, through each first header | Never ambiguous, but it needs an intact log record, and one missing segment hides all earlier ones |
 | List the segment's names, and take the one that continues the head | Chosen. The credentials already allow listing. It refuses to choose in the segment that contains a fork |
 
+The hash in a directory's name would keep each file's name a number. That takes a directory and its syncs for each object.
+
 **Earlier archives** are read in place, and never written, so nothing is uploaded again. The new name is tried first, because a repair must take precedence.
 The first read of an earlier object so takes two more requests, and the first search of a new one takes one fewer.
 A sibling that runs 78705e4 sees no new object and uploads its own, so segments that become due during a firm's rolling upgrade can be stored twice.

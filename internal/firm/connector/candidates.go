@@ -41,8 +41,8 @@ func (c *Connector) readCandidates(ctx context.Context, stated *iso20022.Descrip
 	defer c.payer.lookups.Release(1)
 	response, err := c.ledger.SearchTransfers(ctx, c.firm, ids)
 	switch {
-	case client.GetCode(err) == client.CodeUnknownRoute:
-		return new(candidateSet) // A validator of commit 78705e4 takes one request for each key.
+	case client.GetCode(err) == client.CodeForbidden || client.GetCode(err) == client.CodeUnknownRoute:
+		return new(candidateSet) // A validator of another firm, or of commit 78705e4, takes one request for each key.
 	case err != nil:
 		return &candidateSet{ids: ids, err: err}
 	}

@@ -1,6 +1,8 @@
 package connector
 
 import (
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -8,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
 )
 
 func isTransferRead(request *http.Request) bool {
@@ -37,25 +41,37 @@ func TestStatusRequestReadsAllFirmsInOneLookup(t *testing.T) {
 	})
 }
 
-// releasedRoutesTransport is a validator without the route of client.SearchTransfers.
-type releasedRoutesTransport struct{ http.RoundTripper }
+// searchRefusingTransport is a validator that refuses client.SearchTransfers with status and code.
+type searchRefusingTransport struct {
+	http.RoundTripper
+	status int
+	code   client.Code
+}
 
-func (t releasedRoutesTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (t searchRefusingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !isTransferRead(request) || !strings.HasPrefix(request.URL.Path, "/v1/firms/") {
 		return t.RoundTripper.RoundTrip(request)
 	}
 	unknown := request.Clone(request.Context())
 	unknown.URL.Path = "/v1/unknown"
-	return t.RoundTripper.RoundTrip(unknown)
+	response, err := t.RoundTripper.RoundTrip(unknown)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body := fmt.Sprintf(`{"status": %d, "code": %q}`, t.status, t.code)
+	return &http.Response{StatusCode: t.status, Header: response.Header, ContentLength: -1, Body: io.NopCloser(strings.NewReader(body))}, nil
 }
 
-func TestStatusRequestSearchesAValidatorWithoutTheSearchRoute(t *testing.T) {
+func TestStatusRequestSearchesAValidatorThatRefusesTheSearchRoute(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
 		time.Sleep(time.Second)
-		config := f.buildClientConfig(1, 1)
-		config.HTTPClient = &http.Client{Transport: releasedRoutesTransport{config.HTTPClient.Transport}}
-		f.newConnectorWith(config).requireStatuses(buildPlainStatusRequest(buildOriginalGroup("M1")+formatOriginal(1, 1)), "ACSC")
+		for status, code := range map[int]client.Code{http.StatusNotFound: client.CodeUnknownRoute, http.StatusForbidden: client.CodeForbidden} {
+			config := f.buildClientConfig(1, 1)
+			config.HTTPClient = &http.Client{Transport: searchRefusingTransport{config.HTTPClient.Transport, status, code}}
+			f.newConnectorWith(config).requireStatuses(buildPlainStatusRequest(buildOriginalGroup("M1")+formatOriginal(1, 1)), "ACSC")
+		}
 	})
 }
 

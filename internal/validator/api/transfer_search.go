@@ -23,8 +23,12 @@ func (c *call) getSearchIDs() []protocol.TransferID {
 	return ids
 }
 
-// searchTransfers returns the entries with the IDs that a firm has sent, or has received from any firm.
+// searchTransfers returns the entries with the IDs that a firm has sent, or has received from any firm. It reads every firm's entries
+// with those IDs, so its delay and its errors show whether they exist. The firm that runs this validator can export them anyway.
 func (s *Server) searchTransfers(c *call) error {
+	if !s.isValidatorOwner(c) {
+		return newProblem(wire.CodeForbidden, "only the firm that runs this validator may search all firms' IDs; read /v1/transfers/{firm}/{id}")
+	}
 	firm, ids := c.getFirm(), c.getSearchIDs()
 	if err := c.checkParameters(firm); err != nil {
 		return err
@@ -37,34 +41,27 @@ func (s *Server) searchTransfers(c *call) error {
 			keys = append(keys, protocol.TransferKey{Firm: protocol.FirmID(sender), ID: id})
 		}
 	}
-	if err := c.chargeReads(len(keys) / idsPerRead); err != nil {
-		return err
-	}
 	isUsed, err := s.ledger.FindEntries(keys)
 	if err != nil {
 		return err
 	}
 	response := wire.LookupResponse{LookupHead: wire.LookupHead{Height: head.Header.Height, LedgerTime: head.Header.Timestamp}, Transfers: []wire.TransferRecord{}}
-	concealedKey := keys[0]
-	var concealedErr error
+	readCount := 0
 	for index, key := range keys {
 		if !isUsed[index] {
 			continue
 		}
 		entry, _, err := s.readEntry(c, key)
-		switch {
-		case err == nil && (key.Firm == firm || isCreditOf(entry, firm)):
+		if err != nil {
+			return err
+		}
+		readCount++
+		if key.Firm == firm || isCreditOf(entry, firm) {
 			response.Transfers = append(response.Transfers, *convertEntry(entry))
-		case concealedErr == nil:
-			concealedKey, concealedErr = key, err
 		}
 	}
-	// The validator's firm can export every block, so its search needs no decoy from the archive.
-	if !s.isValidatorOwner(c) {
-		concealedErr = s.concealLookup(c, concealedKey, concealedErr)
-	}
-	if concealedErr != nil {
-		return concealedErr
+	if err := c.chargeReads(len(keys)/idsPerRead + readCount/recordsPerRead); err != nil {
+		return err
 	}
 	return c.writeJSON(http.StatusOK, &response)
 }

@@ -21,22 +21,31 @@ func TestSearchReturnsOnlyOwnAndReceivedTransfers(t *testing.T) {
 	f.commitBlock(f.sign(farExpiry, settled, rejected), f.sign(farExpiry, reused))
 	for firm, expected := range []string{"0 settled;0 rejected;", "0 settled;1 settled;", "1 settled;", ""} {
 		actual := ""
-		for _, record := range decodeReply[client.LookupResponse](f, f.searchAsFirm(firm, fmt.Sprintf("%s,%s,%s", settled.ID, f.newID(), rejected.ID))).Transfers {
+		for _, record := range decodeReply[client.LookupResponse](f, f.get(fmt.Sprintf("/v1/firms/%d/transfers/%s,%s,%s", firm, settled.ID, f.newID(), rejected.ID))).Transfers {
 			actual += fmt.Sprintf("%d %s;", record.Firm, record.Status)
 		}
 		expectEqual(t, fmt.Sprint("records of firm ", firm), actual, expected)
 	}
 	id := settled.ID.String()
-	f.expectProblem(f.request(f.connectTLS(f.secrets.Firms[2].Access), "/v1/firms/0/transfers/"+id, nil), client.CodeForbidden)
+	f.expectProblem(f.request(f.connectTLS(f.secrets.Firms[0].Access), "/v1/firms/2/transfers/"+id, nil), client.CodeForbidden)
 	f.expectProblem(f.searchAsFirm(0, id+",1"), client.CodeInvalidRequest)
 	f.expectProblem(f.searchAsFirm(0, strings.Repeat(id+",", client.MaxSearchIDs)+id), client.CodeInvalidRequest)
 }
 
+func TestCachedEntryDoesNotRevealAnotherIDWhileTheArchiveIsDown(t *testing.T) {
+	f, usedIDs := newArchiveFixture(t)
+	cachedID := usedIDs[0].String()
+	f.request(f.connectTLS(f.secrets.Firms[3].Access), "/v1/transfers/1/"+cachedID, nil)
+	f.removeArchiveObjects("/")
+	expected := f.searchAsFirm(3, cachedID+","+f.newID().String())
+	expectEqual(t, "answer for a used ID", f.searchAsFirm(3, cachedID+","+usedIDs[1].String()).body, expected.body)
+}
+
 func TestSearchWhileTheArchiveIsDownRevealsAnIDOnlyToTheValidatorsFirm(t *testing.T) {
 	f, usedID := newArchiveOutageFixture(t)
-	for _, firm := range []int{0, 3} {
-		f.expectProblem(f.searchAsFirm(firm, usedID.String()), client.CodeUnavailable)
-	}
-	f.expectProblem(f.searchAsFirm(3, f.newID().String()), client.CodeUnavailable)
+	f.expectProblem(f.searchAsFirm(0, usedID.String()), client.CodeUnavailable)
 	expectEqual(t, "status of an unused ID for the validator's firm", f.searchAsFirm(0, f.newID().String()).status, http.StatusOK)
+	refusal := f.searchAsFirm(3, usedID.String())
+	f.expectProblem(refusal, client.CodeForbidden)
+	expectEqual(t, "answer for an unused ID", f.searchAsFirm(3, f.newID().String()).body, refusal.body)
 }
