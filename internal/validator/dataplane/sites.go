@@ -138,7 +138,11 @@ func (s *sites) relayShard(message *ShardMessage) {
 
 // passShard gives the siblings a verified shard that relay sent to this validator's site, or as a repair.
 func (s *sites) passShard(relay *peer, message *ShardMessage) {
-	s.emitMulticast(s.router.ListPassRecipients(), &ShardMessage{Kind: message.Kind, Hop: HopWithinSite, Relay: relay.id, Shard: message.Shard})
+	recipients := s.router.ListPassRecipients()
+	if len(recipients) == 0 {
+		return
+	}
+	s.emit(Multicast{To: recipients, Message: &ShardMessage{Kind: message.Kind, Hop: HopWithinSite, Relay: relay.id, Shard: message.Shard}})
 	s.counters.PassedShards++
 }
 

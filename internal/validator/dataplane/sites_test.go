@@ -467,3 +467,12 @@ func TestDistributorPassesABoundedShareOfOneRelaysShards(t *testing.T) {
 		t.Errorf("%d shards of the honest relay were passed, expected %d", count, expected)
 	}
 }
+
+func TestValidatorWithoutSiblingsCountsNoPassedShard(t *testing.T) {
+	f := newFixture(t)
+	message := &dataplane.ShardMessage{Kind: dataplane.KindRelayed, Hop: dataplane.HopIntoSite, Shard: newCodeword(1).GetShard(0)}
+	f.receiveBytes(relayID, dataplane.AppendMessage(nil, message))
+	if count := f.GetStatistics().PassedShards; count != 0 {
+		t.Errorf("PassedShards is %d, expected 0", count)
+	}
+}
