@@ -54,7 +54,8 @@ On 250 hosts whose median steal time was 16%, the first block came 1.7 s after t
 Each of the eight slowest transfers had tried only one host, whose validators mostly answered `unavailable`: that client has nowhere else to go. The other answers were `pending` for 5 s each.
 The run kept no gauges, so these causes come from reading the code:
 
-- A starved validator's own workers lower its capacity to 256 KiB/s, of which a gateway has about a hundredth, although the network is idle. The earlier cap applied only after a halt or behind a large backlog, so this is new.
+- A starved validator's own workers lowered its capacity to 256 KiB/s, of which a gateway has about a hundredth, although the network had room. That now happens only after a halt or behind a large
+  backlog, as in the fourth release. The effect on such hosts is not measured.
 - Its forwards leave the window only once it has validated their batch, and its late blocks look overdue, which pauses it.
 - It takes no submission back from a failed batch while it is a block behind, and it stays ready until it is three behind.
 

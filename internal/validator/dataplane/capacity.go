@@ -74,6 +74,8 @@ type congestion struct {
 	deliveryRatio float64
 	// validationWait is that of the oldest batch that waits for a worker.
 	validationWait time.Duration
+	// unsentBytes wait in this validator's queues.
+	unsentBytes int
 }
 
 func newCapacity(e *environment) *capacity {
@@ -201,8 +203,9 @@ func (c *capacity) updateRate(latest congestion) {
 	case own <= 1:
 		// Faulty relays can delay a quorum at any load, and the window already slows a sender in proportion.
 		floor = max(floor, resumeHeadroom*fastGain*c.calmLoads.Get(50), minSurgeLoad)
-	case c.validationWait > c.getTargetDelay():
-		floor = minCapacity // The workers no longer carry the calm load.
+	case c.validationWait > c.getTargetDelay() && (c.chain.isRecovering(c.now) || float64(c.unsentBytes) > c.getFloor()):
+		// The workers no longer carry the calm load. Without a large backlog, perhaps only this validator is slow.
+		floor = minCapacity
 	}
 	if c.now-c.congestionTime > c.getTargetDelay() {
 		c.congestedLoad = c.peakLoad

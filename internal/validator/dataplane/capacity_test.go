@@ -60,10 +60,11 @@ func TestEachSignOfCongestionLowersCapacityToItsFloor(t *testing.T) {
 		congestion
 		load, expected float64
 	}{
-		"loss":                     {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, 5e6, 0.9 * 5e6},
-		"loss at the calm load":    {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, testCalmLoad, calmHeadroom * testCalmLoad},
-		"a slow quorum alone":      {4 * testBaseDelay, backlogWithoutLoss, load, fastGain * testCalmLoad},
-		"a long wait for a worker": {testBaseDelay, congestion{deliveryRatio: 1, validationWait: 2 * time.Second}, testCalmLoad, minGain * testCalmLoad},
+		"loss":                       {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, 5e6, 0.9 * 5e6},
+		"loss at the calm load":      {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, testCalmLoad, calmHeadroom * testCalmLoad},
+		"a slow quorum alone":        {4 * testBaseDelay, backlogWithoutLoss, load, fastGain * testCalmLoad},
+		"slow workers":               {testBaseDelay, congestion{deliveryRatio: 1, validationWait: 2 * time.Second}, testCalmLoad, calmHeadroom * testCalmLoad},
+		"slow workers and a backlog": {testBaseDelay, congestion{deliveryRatio: 1, validationWait: 2 * time.Second, unsentBytes: 2 * testCalmLoad}, testCalmLoad, minGain * testCalmLoad},
 	} {
 		c := newCalmCapacity()
 		c.observeLoad(test.load, test.quorumDelay, test.congestion)

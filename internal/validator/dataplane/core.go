@@ -146,6 +146,7 @@ func (c *Core) maintainParts() {
 	}
 	c.capacity.updateRate(congestion{
 		hasBacklog: c.shares.hasAnyBacklog(), validationWait: c.now - min(c.validation.getOldestTime(), c.now),
+		unsentBytes: c.countUnsentBytes(),
 		// This validator's own broadcasts avoid the relays that are silent here, and no batcher can feign their loss.
 		deliveryRatio: max(conditions.deliveryRatio, conditions.ownDeliveryRatio),
 	})
