@@ -29,3 +29,19 @@ In `partition-64`, whose clients retry at arbitrary validators, the drain is 26 
 The runs of docs/performance.md under "A shortage of CPU time" are of 5d13c78, except the two with unresolved transfers: that on 4 cores is of e99ed1a, and that on 3 of a552e61 or earlier.
 The host's speed decides them. In the slow phase of the first, d6fd23a left 7,305 transfers unresolved on 4 cores, and `thousand-one-host` had a p99 of 84 s.
 The schedules of `recovery-1000` and `minority-faults-1000` ran with only `validators.count` and the name changed.
+
+## The runs against 6024621, alternately on one idle host
+
+| Scenario | Measure | 6024621 | Fixed |
+| --- | --- | --- | --- |
+| `wan-64` | p99 | 2.56, 2.48, 2.48 s | 2.47, 2.49, 2.49 s |
+| `recovery-24` | Drain | 10.3, 10.6, 10.4 s | 11.0, 10.2, 10.6 s |
+| | Gap | 2.4, 2.6, 2.6 s | 2.2, 2.7, 3.1 s |
+| `partition-64` | Drain | 70, 59, 56 s | 85, 86, 75 s |
+| | Gap | 3.6, 3.2, 3.3 s | 5.7, 5.0, 5.1 s |
+| | p99 | 89, 87, 78 s | 79, 84, 73 s |
+| | Largest process | 518, 619, 558 MiB | 765, 835, 687 MiB |
+| `repeated-partitions-131` | Longest wait for a block after a heal | 6.6, 1.8, 2.6 s | 1.8, 2.1, 1.7 s |
+| | p99 | 66, 47, 43 s | 33, 35, 33 s |
+| `short-of-cpu-200` on 5 cores | p99 | 10.1, 5.7 s, and unresolved transfers | 8.0, 5.1, 4.7 s |
+| `capacity-4` | p99 | 4.2, 2.7, 2.5 s | 2.5, 4.9, 2.5 s |
