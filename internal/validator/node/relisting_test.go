@@ -13,6 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/sortition"
@@ -104,10 +105,11 @@ func (p *relistingProposer) proposeChild(parentHash protocol.Hash) {
 	block := protocol.Block{Manifest: protocol.Manifest{certified[len(certified)-recentBatchCount]}}
 	header := &block.Header
 	header.Timestamp, header.Proposer, header.ProposerProof = parent.Header.Timestamp+1, p.id, proof
-	// Every entry is a duplicate, so the block stores no batch, has no entry and changes no balance.
+	// Every entry is a duplicate, so the block stores no batch, has no entry and changes no balance or state row.
 	header.ProposedManifestHash, header.ManifestHash = block.Manifest.Hash(network), protocol.Manifest{}.Hash(network)
 	prefix := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(header.Timestamp)), 0)
-	header.StateHash = network.Digest("state", parent.Header.StateHash[:], header.EntriesRoot[:], prefix)
+	const stateRowsTag = 3
+	header.StateHash = network.Digest("state", parent.Header.StateHash[:], header.EntriesRoot[:], prefix, statetable.AppendRows([]byte{stateRowsTag}, nil))
 	var blockHashes []protocol.Hash
 	for hash := parentHash; p.bodies[hash] != nil; hash = p.bodies[hash].Header.Parent {
 		blockHashes = append(blockHashes, hash)
