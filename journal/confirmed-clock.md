@@ -18,6 +18,9 @@ elapsed-time reports, an allowance at restarts and proposals dated by slower pee
 **Cost.** If under a tenth of stake has a confirmed clock after a restart, the ledger waits. A warning, an alert and the diagnosis say so from the first start on such a host.
 Without elapsed-time reports, a needed validator with a wrongly confirmed slow clock stops payments after a long halt, which is a known issue. Without the start check, over two thirds of stake that start with a wrongly confirmed clock move ledger time.
 
+A validator on a loopback address counts as confirmed, so the script `core-start-ahead-moves-ledger-time`, which gives the processes of a development network different clocks, fails where 78705e4 passed it.
+Passing it takes the start check again, at least for clocks that only the configuration confirms.
+
 **Deleting all five rules failed** for clocks that a wrong time server confirms. The tests missed it, because their wrong clocks had become unsynchronized.
 
 | Rule | Case | Without it | With it |
