@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -37,6 +38,8 @@ type Config struct {
 	Genesis *protocol.Genesis
 	Ledger  *ledger.Ledger
 	Backend Backend
+	// Signatures, which is optional, also gets the signatures that Backend verifies.
+	Signatures *signature.ValidCache
 	// Registerer and Metrics, which serves /metrics, are optional.
 	Registerer prometheus.Registerer
 	Metrics    http.Handler
@@ -59,6 +62,7 @@ type Server struct {
 	networkText []string // the value of wire.HeaderNetwork
 	ledger      *ledger.Ledger
 	backend     Backend
+	signatures  *signature.ValidCache
 	logger      *slog.Logger
 	mux         *http.ServeMux
 	wallClock   func() time.Time
@@ -94,6 +98,7 @@ func New(config Config) (*Server, error) {
 		network:        genesis.Hash(),
 		ledger:         config.Ledger,
 		backend:        config.Backend,
+		signatures:     cmp.Or(config.Signatures, signature.NewValidCache()),
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metricsHandler: config.Metrics,
 		rejections: prometheus.NewCounterVec(prometheus.CounterOpts{

@@ -119,7 +119,7 @@ func (b *submission) acceptRequest(willWait bool) error {
 	if !b.hasSmallBody() {
 		candidates, err = b.parseBody(body)
 	}
-	candidates = b.checkCapacity(candidates)
+	candidates = b.checkCapacity(b.answerRetries(candidates))
 	// This precedes the charge, so that refused payments leave the reserve's rate to operations.
 	if refusal := b.checkReserveUse(candidates); refusal != nil {
 		return refusal
@@ -236,7 +236,7 @@ func (b *submission) verifySignatures(candidates []candidate) ([]candidate, erro
 		for _, transaction := range chunk {
 			items = append(items, signature.NewTransactionItem(b.server.network, transaction.Transaction))
 		}
-		for _, index := range signature.FindInvalid(items) {
+		for _, index := range b.server.signatures.FindInvalid(items) {
 			b.refuseTransaction(chunk[index], newProblem(wire.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
 		}
 	}
@@ -361,12 +361,12 @@ func (b *submission) lookUpResults(transaction candidate) error {
 		if !isPending(b.outcomes[transaction.offset+index]) {
 			continue
 		}
-		entry, err := (*ledger.Entry)(nil), ledger.ErrNotFound
+		certified, err := (*ledger.Outcome)(nil), ledger.ErrNotFound
 		if transaction.newAt == nil {
-			entry, _, err = b.server.readEntry(b.call, transaction.EntryKey(index))
+			certified, err = b.readOutcome(transaction.EntryKey(index))
 		}
 		switch {
-		case !b.mayRevealLookup(transaction, index, entry):
+		case !b.mayRevealLookup(transaction, index, certified):
 			if err := b.server.concealLookup(b.call, transaction.EntryKey(index), err); err != nil {
 				return err
 			}
@@ -374,7 +374,7 @@ func (b *submission) lookUpResults(transaction candidate) error {
 			if err := b.recheckAccess(); err != nil {
 				return err
 			}
-			b.applyResult(transaction.offset+index, &entry.Outcome, transaction.HashEntryContent(b.server.network, index))
+			b.applyResult(transaction.offset+index, certified, transaction.HashEntryContent(b.server.network, index))
 		case !errors.Is(err, ledger.ErrNotFound):
 			return err
 		case transaction.Operation == nil && !transaction.MayDebit(index):

@@ -28,10 +28,10 @@ func (b *submission) verifyApprovals(candidates []candidate) error {
 	return nil
 }
 
-// mayRevealLookup reports whether the caller may learn that entry, or none if it is nil, has the ID of the transaction's transfer
+// mayRevealLookup reports whether the caller may learn that certified, or none if it is nil, has the ID of the transaction's transfer
 // at index. Anyone can write another firm's ID into a leg, so that needs the same content, or the firm's approval.
-func (b *submission) mayRevealLookup(transaction candidate, index int, entry *ledger.Entry) bool {
-	if b.mayAccess(transaction.EntryKey(index).Firm) || entry != nil && entry.ContentHash == transaction.HashEntryContent(b.server.network, index) {
+func (b *submission) mayRevealLookup(transaction candidate, index int, certified *ledger.Outcome) bool {
+	if b.mayAccess(transaction.EntryKey(index).Firm) || certified != nil && certified.ContentHash == transaction.HashEntryContent(b.server.network, index) {
 		return true
 	}
 	return b.isSignedByItsFirm(transaction)

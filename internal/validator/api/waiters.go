@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
+	"github.com/dovetail-clearing/dovetail/internal/recent"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -25,6 +26,8 @@ type waiterTable struct {
 	// height is that of the last processed block. Only run uses it and block.
 	height uint64
 	block  outcomeIndex
+	// outcomes gets each processed block, for retries.
+	outcomes *outcomeCache
 
 	mutex         sync.Mutex
 	subscriptions map[*subscription]struct{}
@@ -77,6 +80,7 @@ func sendSignal(channel chan<- struct{}) {
 func newWaiterTable(source *ledger.Ledger) *waiterTable {
 	return &waiterTable{
 		ledger: source, height: source.Head().Header.Height, block: outcomeIndex{seed: maphash.MakeSeed()},
+		outcomes:      recent.NewMap[protocol.TransferKey, cachedOutcome](outcomeCacheLength),
 		subscriptions: make(map[*subscription]struct{}), subscribed: make(chan struct{}, 1),
 	}
 }
@@ -130,11 +134,14 @@ func (t *waiterTable) run(ctx context.Context) {
 			return
 		}
 		subscriptions := t.listSubscriptions()
-		if len(subscriptions) == 0 {
-			t.height = head.Header.Height
-			continue
-		}
+		isCaching := t.outcomes.IsActive()
 		t.height++
+		if len(subscriptions) == 0 {
+			t.height = head.Header.Height // the outcomes of earlier blocks may need disk reads
+			if !isCaching {
+				continue
+			}
+		}
 		outcomes, err := t.ledger.ListOutcomes(t.height)
 		// The timestamp of a block below the head is not needed: expiry is noticed at the head.
 		progress := blockTime{height: t.height}
@@ -149,6 +156,9 @@ func (t *waiterTable) run(ctx context.Context) {
 			return nil
 		})
 		t.block.outcomes = nil
+		if isCaching {
+			cacheOutcomes(t.outcomes, outcomes)
+		}
 	}
 }
 

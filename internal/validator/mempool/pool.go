@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
@@ -52,6 +53,8 @@ type Pool struct {
 	network   protocol.Network
 	hashSeed  maphash.Seed
 	startTime time.Time
+	// signatures gets those that the workers verify.
+	signatures *signature.ValidCache
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -100,7 +103,7 @@ func New(config Config) *Pool {
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
 		fetches: make(map[protocol.Hash]context.CancelFunc), inbox: make(chan *dataplane.MessageReceived, maxInboxLength),
 		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState), gatherTurn: make(chan time.Time, 1),
-		retryBytes: make(map[ledger.AllowanceKey]int),
+		retryBytes: make(map[ledger.AllowanceKey]int), signatures: signature.NewValidCache(),
 	}
 	p.gatherTurn <- time.Time{}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
@@ -137,6 +140,10 @@ func (p *Pool) Close() {
 	p.mutex.Unlock()
 	p.goroutines.Wait()
 }
+
+// GetSignatureCache returns the signatures of the latest valid batches, so that the retry of a transaction that another
+// validator accepted needs no verification here.
+func (p *Pool) GetSignatureCache() *signature.ValidCache { return p.signatures }
 
 func (p *Pool) getRoundInterval(header *protocol.Header) time.Duration {
 	return p.config.Ledger.Genesis().Parameters.GetRoundInterval(header)

@@ -117,7 +117,11 @@ func (p *Pool) filterTransactions(transactions []dataplane.QueuedTransaction) (e
 			items, itemIndexes = append(items, signature.NewTransactionItem(p.network, queued.Body)), append(itemIndexes, index)
 		}
 	}
-	for _, item := range signature.FindInvalid(items) {
+	invalidItems := signature.FindInvalid(items)
+	if len(invalidItems) == 0 {
+		p.signatures.AddVerified(items)
+	}
+	for _, item := range invalidItems {
 		encodings[itemIndexes[item]] = nil
 		invalidForwarders = append(invalidForwarders, transactions[itemIndexes[item]].Forwarder)
 	}
@@ -204,6 +208,9 @@ func (p *Pool) verifyBatches(batches []checkedBatch) {
 		}
 	}
 	for index, isValid := range signature.VerifyBatches(itemLists) {
+		if isValid {
+			p.signatures.AddVerified(itemLists[index])
+		}
 		checked := &batches[index]
 		event := dataplane.BatchValidated{Job: checked.job}
 		if !isValid {

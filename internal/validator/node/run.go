@@ -288,6 +288,7 @@ func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error
 	server, err := api.New(api.Config{
 		Ledger:     n.ledger,
 		Backend:    n,
+		Signatures: n.pool.GetSignatureCache(),
 		WallClock:  n.options.WallClock,
 		FirmRate:   n.config.FirmRequestsPerSecond,
 		Registerer: n.metrics.registry,

@@ -1,0 +1,46 @@
+package recent_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/recent"
+)
+
+func TestMapKeepsBetweenOneAndTwoGenerations(t *testing.T) {
+	const generationLength = 4
+	cache := recent.NewMap[int, int](generationLength)
+	for latestKey := range 5 * generationLength {
+		cache.Put(latestKey, -latestKey)
+		for key := range latestKey + 1 {
+			value, exists := cache.Get(key)
+			age := latestKey - key
+			if exists && (value != -key || age >= 2*generationLength) || !exists && age < generationLength {
+				t.Errorf("Get(%d) after Put(%d) is %d, %t", key, latestKey, value, exists)
+			}
+		}
+	}
+}
+
+func TestMapIsFreedWhileNothingReadsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := recent.NewMap[int, int](4)
+		expectActive := func(stage string, expected bool) {
+			if actual := cache.IsActive(); actual != expected {
+				t.Errorf("IsActive %s is %t, expected %t", stage, actual, expected)
+			}
+		}
+		expectActive("before the first Get", false)
+		cache.Get(1)
+		expectActive("after Get", true)
+		cache.Put(1, 1)
+		time.Sleep(recent.IdleTimeout)
+		expectActive("at IdleTimeout", true)
+		time.Sleep(time.Second)
+		expectActive("after IdleTimeout", false)
+		if _, exists := cache.Get(1); exists {
+			t.Error("key 1 exists after IdleTimeout, expected no entry")
+		}
+	})
+}

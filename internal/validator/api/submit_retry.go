@@ -1,0 +1,77 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/recent"
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// outcomeCacheLength is 5 s of 20,000 transfers a second. Two generations of it take 21 MB.
+const outcomeCacheLength = 100_000
+
+// outcomeCache holds outcomes of the latest blocks, which are durable and visible. A miss proves nothing.
+type outcomeCache = recent.Map[protocol.TransferKey, cachedOutcome]
+
+// cachedOutcome is a ledger.Outcome without its key.
+type cachedOutcome struct {
+	contentHash protocol.Hash
+	position    protocol.Position
+	result      protocol.Result
+}
+
+func cacheOutcomes(cache *outcomeCache, outcomes []ledger.Outcome) {
+	for index := range outcomes {
+		outcome := &outcomes[index]
+		cache.Put(outcome.Key, cachedOutcome{outcome.ContentHash, outcome.Position, outcome.Result})
+	}
+}
+
+// findCachedOutcome misses for a key that the caller may not read, so that the time of its lookup does not depend on the cache.
+func (b *submission) findCachedOutcome(key protocol.TransferKey) (_ ledger.Outcome, exists bool) {
+	if !b.mayAccess(key.Firm) {
+		return ledger.Outcome{}, false
+	}
+	cached, exists := b.server.waiters.outcomes.Get(key)
+	return ledger.Outcome{Key: key, Position: cached.position, Result: cached.result, ContentHash: cached.contentHash}, exists
+}
+
+// readOutcome returns the certified outcome of key, or an error of readEntry.
+func (b *submission) readOutcome(key protocol.TransferKey) (*ledger.Outcome, error) {
+	if outcome, isCached := b.findCachedOutcome(key); isCached {
+		return &outcome, nil
+	}
+	entry, _, err := b.server.readEntry(b.call, key)
+	if err != nil {
+		return nil, err
+	}
+	return &entry.Outcome, nil
+}
+
+// answerRetries decides the candidates whose signature and outcomes are all cached, and returns the others. The caller must then call
+// recheckAccess. An operation remains for checkReserveUse, and a group for the check of its approvals.
+func (b *submission) answerRetries(candidates []candidate) []candidate {
+	var outcomes []ledger.Outcome
+	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
+		if transaction.Operation != nil || transaction.GetKind() == protocol.TransferLeg {
+			return false
+		}
+		outcomes = outcomes[:0]
+		for index := range transaction.EntryCount() {
+			outcome, isCached := b.findCachedOutcome(transaction.EntryKey(index))
+			if !isCached {
+				return false
+			}
+			outcomes = append(outcomes, outcome)
+		}
+		if !b.server.signatures.Contains(signature.NewTransactionItem(b.server.network, transaction.Transaction)) {
+			return false
+		}
+		for index := range outcomes {
+			b.applyResult(transaction.offset+index, &outcomes[index], transaction.HashEntryContent(b.server.network, index))
+		}
+		return true
+	})
+}
