@@ -64,7 +64,7 @@ func (s *Server) submitTransactions(c *call) error {
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
-	if err := s.checkEntry(c, wait > 0); err != nil {
+	if err := s.checkEntry(c, wait); err != nil {
 		return err
 	}
 	maxLagBlocks := max(submitLagBlocks, s.genesis.Parameters.CountRounds(&s.ledger.Head().Header, submitLagTime))

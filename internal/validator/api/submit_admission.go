@@ -3,14 +3,29 @@ package api
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// A wait under shortWait usually ends before the outcome, so most requests with one are retries, and their clients time out soon.
+const shortWait = 2 * time.Second
+
+func isShortWait(wait time.Duration) bool { return wait > 0 && wait < shortWait }
+
+// computeMaxQueueDelay returns the delay in a worker queue above which a request with wait is refused. A client that times
+// out in the queue retries at once, and one that is refused backs off (journal/cheap-retries.md).
+func computeMaxQueueDelay(queueTimeout, wait time.Duration) time.Duration {
+	if isShortWait(wait) {
+		return max(wait/4, queueTimeout/10)
+	}
+	return queueTimeout / 2
+}
+
 // checkEntry makes the refusals of a submission that need no byte of its body.
-func (s *Server) checkEntry(c *call, willWait bool) error {
+func (s *Server) checkEntry(c *call, wait time.Duration) error {
 	if c.request.ContentLength > wire.MaxRequestBytes {
 		return newBodyTooLargeProblem()
 	}
@@ -19,7 +34,8 @@ func (s *Server) checkEntry(c *call, willWait bool) error {
 	}
 	// A small body may be a key revocation or the retry of a certified transfer, and costs less to
 	// decode than its request did to receive.
-	if c.request.ContentLength > maxReserveBodyBytes && !c.hasPreference(wire.PreferResults) {
+	mayBeRetry := c.hasPreference(wire.PreferResults) || isShortWait(wait)
+	if c.request.ContentLength > maxReserveBodyBytes && !mayBeRetry {
 		if err := s.checkCallerCapacity(c); err != nil {
 			return convertBackendError(err)
 		}
@@ -28,10 +44,10 @@ func (s *Server) checkEntry(c *call, willWait bool) error {
 		if c.isMember && limits.transfers.Tokens() < 1 {
 			return newProblem(wire.CodeRateLimited, "firm %d exceeds %.0f transfers per second", c.firm, float64(limits.transfers.Limit()))
 		}
-		if willWait && !c.hasSmallBody() && !limits.waiters.hasRoom(estimateTransferCount(c.request.ContentLength)) {
+		if wait > 0 && !c.hasSmallBody() && !limits.waiters.hasRoom(estimateTransferCount(c.request.ContentLength)) {
 			return newWaiterLimitProblem()
 		}
-		return s.submitWorkers.checkQueue(&limits.submitQueue)
+		return s.submitWorkers.checkQueueDelay(&limits.submitQueue, computeMaxQueueDelay(s.submitWorkers.queueTimeout, wait))
 	})
 }
 

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -104,4 +106,34 @@ func TestUnapprovedGroupDoesNotRevealACachedID(t *testing.T) {
 	for _, ownID := range []protocol.TransferID{ownUsed.EntryKey(0).ID, f.newID()} {
 		expectEqual(t, "answer for a cached ID", f.probeID(used.EntryKey(0).ID, ownID), f.probeID(f.newID(), ownID))
 	}
+}
+
+func TestLargeRetryWithAShortWaitGetsItsResultsDuringOverload(t *testing.T) {
+	f := newFixture(t)
+	var transactions []*protocol.Transaction
+	for range 100 {
+		transactions = append(transactions, f.sign(farExpiry, f.newTransfer(1)))
+	}
+	f.certifyAndCache(transactions[1:]...)
+	f.backend.update(func() { f.backend.capacityErr = ErrFirmQuota })
+	f.expectProblem(f.post("?wait_ms=2000", transactions...), client.CodeRateLimited)
+	results := decodeReply[client.SubmitResponse](f, f.post("?wait_ms=500", transactions...)).Results
+	expectEqual(t, "code of the new transfer", results[0].Code, client.CodeRateLimited)
+	expectEqual(t, "status of the last retry", results[99].Status, client.StatusSettled)
+	expectEqual(t, "queued transactions", len(f.takeQueue(0)), 0)
+}
+
+func TestShortWaitLowersTheLimitOfQueueDelay(t *testing.T) {
+	for wait, expected := range map[time.Duration]time.Duration{
+		0: 500 * time.Millisecond, time.Millisecond: 100 * time.Millisecond, time.Second: 250 * time.Millisecond, time.Minute: 500 * time.Millisecond,
+	} {
+		expectEqual(t, "limit with a wait of "+wait.String(), computeMaxQueueDelay(submitQueueTimeout, wait), expected)
+	}
+	f := newFixture(t)
+	pool := f.server.submitWorkers
+	oldest := &fairqueue.Item[queuedRequest]{Value: queuedRequest{arrivalTime: time.Now().Add(-pool.queueTimeout / 9)}}
+	pool.mutex.Lock()
+	new(fairqueue.Queue[struct{}, queuedRequest]).PushToFlow(&f.server.limits.operator.submitQueue, callerWeight, oldest)
+	pool.mutex.Unlock()
+	f.expectProblem(f.post("?wait_ms=500", f.sign(farExpiry, f.newTransfer(1))), client.CodeOverloaded)
 }

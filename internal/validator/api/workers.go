@@ -49,13 +49,18 @@ func newQueueProblem() *wire.Problem {
 
 // checkQueue refuses a request that would probably time out in queue.
 func (p *workerPool) checkQueue(queue *workQueue) error {
+	return p.checkQueueDelay(queue, p.queueTimeout/2)
+}
+
+// checkQueueDelay refuses a request if queue is full, or its oldest request has waited for more than maxDelay.
+func (p *workerPool) checkQueueDelay(queue *workQueue, maxDelay time.Duration) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	oldest := queue.Peek()
 	if oldest == nil {
 		return nil
 	}
-	if queue.Len() >= maxQueuedRequests || time.Since(oldest.Value.arrivalTime) > p.queueTimeout/2 {
+	if queue.Len() >= maxQueuedRequests || time.Since(oldest.Value.arrivalTime) > maxDelay {
 		return newQueueProblem()
 	}
 	return nil
