@@ -77,6 +77,15 @@ No violation, and every transfer resolved. The mean interval was 296 ms, no roun
 Each lab refused it: nine validators need 7.9 GiB of disk, and the data directory's volume had 7.7 GiB. The queue's dry run checks no host's disk, and the refusal showed only in the collector's log,
 so the hosts idled for that run's time. Give it a larger volume, and read that log after each start.
 
+## One host with 32 cores
+
+Three runs each. The two scenarios of a row alternated with each other, and not with 78705e4.
+
+| Commits | Results |
+| --- | --- |
+| 790c239, 56942d4 | `thousand-one-host`, cut to 60 s: p99 14.9, 6.7 and 9.5 s, with the host 88, 82 and 83% busy. `shared-uplinks-96`: drain 21.0 and 19.5 s, and 58.8 s with `queue_ms` 5 |
+| fc105e4, eb4f75d | `overload-links-8`: 16,982, 17,111 and 17,258 outcomes/s, about 4% below the runs before the new rate control; p99 38, 39 and 39 s against 32 to 34. `national-12`: p99 757, 753 and 760 ms in the first 20,000/s phase |
+
 ## What to try next, in this order
 
 1. CPU time, for a round and for a transfer. It bounds both runs, and 20,000/s needs it most.
