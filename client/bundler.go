@@ -100,17 +100,19 @@ func (b *bundler) canFillBundle() bool {
 type bundleSize struct {
 	transferCount, byteCount int
 	isClosed                 bool
+	kind                     protocol.TransferKind // of the last transfer
 }
 
 // addPayments returns the length of the prefix of payments that fits. A settlement agent's transfer has its own transaction, and so
 // has one with a deadline.
 func (s *bundleSize) addPayments(payments []*payment) (count int) {
 	for _, next := range payments {
-		isPlain := next.transfer.Kind == protocol.TransferPlain && next.deadline == 0
-		if s.transferCount > 0 && (s.isClosed || !isPlain || s.transferCount == protocol.MaxTransactionTransfers || s.byteCount+next.byteCount > maxBundleBytes) {
+		canShare := !next.transfer.Kind.NeedsAgent() && next.deadline == 0
+		canJoin := canShare && !s.isClosed && s.kind.CanShareTransaction(next.transfer.Kind)
+		if s.transferCount > 0 && (!canJoin || s.transferCount == protocol.MaxTransactionTransfers || s.byteCount+next.byteCount > maxBundleBytes) {
 			break
 		}
-		s.transferCount, s.byteCount, s.isClosed = s.transferCount+1, s.byteCount+next.byteCount, !isPlain
+		s.transferCount, s.byteCount, s.isClosed, s.kind = s.transferCount+1, s.byteCount+next.byteCount, !canShare, next.transfer.Kind
 		count++
 	}
 	return count

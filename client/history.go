@@ -30,24 +30,36 @@ type FeedQuery struct {
 
 // GetFeed returns one page of a firm's debits and credits.
 func (c *Client) GetFeed(ctx context.Context, feed FeedQuery) (*FeedPage, error) {
+	return getJSON(ctx, c, fmt.Sprintf("/v1/firms/%d/feed", feed.Firm), c.buildFeedValues(feed), func(page *FeedPage) uint64 { return page.Height })
+}
+
+func (c *Client) buildFeedValues(feed FeedQuery) url.Values {
 	query := (&ListQuery{Cursor: feed.Cursor, FromHeight: feed.FromHeight, Limit: feed.Limit}).buildValues()
-	setUint(query, "wait_ms", uint64(min(min(feed.Wait, c.config.AttemptTimeout).Milliseconds(), MaxWaitMillis)))
-	return getJSON(ctx, c, fmt.Sprintf("/v1/firms/%d/feed", feed.Firm), query, func(page *FeedPage) uint64 { return page.Height })
+	c.setWait(query, feed.Wait)
+	return query
 }
 
 // FollowFeed calls onPage with consecutive pages, which may be empty, as soon as their blocks are
 // certified. It changes validator without a gap or a repetition, and runs until ctx ends or onPage fails.
 func (c *Client) FollowFeed(ctx context.Context, feed FeedQuery, onPage func(*FeedPage) error) error {
+	return c.followPages(feed, func(feed FeedQuery) (Checkpoint, int, error) {
+		page, err := c.GetFeed(ctx, feed)
+		if err != nil {
+			return Checkpoint{}, 0, err
+		}
+		return page.Checkpoint, len(page.Movements), onPage(page)
+	})
+}
+
+// followPages calls handlePage for consecutive pages until that fails. It returns a page's end and its length.
+func (c *Client) followPages(feed FeedQuery, handlePage func(FeedQuery) (Checkpoint, int, error)) error {
 	feed.Wait = c.config.AttemptTimeout
 	for {
-		page, err := c.GetFeed(ctx, feed)
+		page, length, err := handlePage(feed)
 		if err != nil {
 			return err
 		}
-		if err := onPage(page); err != nil {
-			return err
-		}
-		if len(page.Movements) == 0 && !page.HasMore {
+		if length == 0 && !page.HasMore {
 			// A validator that is cut off from its peers answers with empty pages for ever.
 			c.preferNext(int(c.preferred.Load()))
 		}

@@ -82,7 +82,7 @@ func formatTransferPath(key protocol.TransferKey) string {
 // GetTransfer returns the state of a transfer or operation. An ID with no position is CodeNotFound,
 // which does not rule out a later position. It is StatusExpired instead if this client signed the ID
 // and ledger time exceeds the latest expiry that it signed for it. Another firm's ID is CodeForbidden unless it
-// settled and moved money of this firm.
+// has an account of this firm and was not rejected.
 func (c *Client) GetTransfer(ctx context.Context, key protocol.TransferKey) (*TransferRecord, error) {
 	record, err := getJSON(ctx, c, formatTransferPath(key), nil, func(record *TransferRecord) uint64 {
 		return max(record.Height, record.Position.Height)
@@ -106,7 +106,11 @@ func (c *Client) GetTransfer(ctx context.Context, key protocol.TransferKey) (*Tr
 
 // GetReceipt returns the proof of a transfer's position and result. Package verify checks it.
 func (c *Client) GetReceipt(ctx context.Context, key protocol.TransferKey) (*protocol.Receipt, error) {
-	return getStreamedJSON(ctx, c, formatTransferPath(key)+"/receipt", nil, func(receipt *protocol.Receipt) uint64 {
+	return c.readReceipt(ctx, formatTransferPath(key))
+}
+
+func (c *Client) readReceipt(ctx context.Context, entryPath string) (*protocol.Receipt, error) {
+	return getStreamedJSON(ctx, c, entryPath+"/receipt", nil, func(receipt *protocol.Receipt) uint64 {
 		return receipt.Block.Header.Height
 	})
 }

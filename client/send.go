@@ -15,7 +15,7 @@ import (
 var errZeroID = errors.New("the ID is zero; store an ID from NewTransferID before sending")
 
 // Send signs one transfer, submits it and waits for its outcome. The error is nil only if the transfer
-// settled. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
+// settled, or is a reservation or void that took effect. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
 // after any other error, this call moved no money.
 // Sending an ID again returns its first result. A settlement agent sends protocol.NewFunding and NewDefunding.
 // Concurrent calls share a signature, and no call's refusal or cancellation changes the outcome of another.
@@ -50,6 +50,9 @@ func validateTransfer(transfer *protocol.Transfer) error {
 	}
 	if transfer.Kind == protocol.TransferReturn || transfer.Kind == protocol.TransferLeg {
 		return fmt.Errorf("a transfer of kind %s needs SendReturn or SendGroup", transfer.Kind)
+	}
+	if transfer.Kind == protocol.TransferRelease {
+		return errors.New("only the ledger writes a transfer of kind release")
 	}
 	return transfer.Validate()
 }
@@ -106,9 +109,15 @@ func (c *Client) newSendCall(transfers []protocol.Transfer, keepsOrder bool) *se
 			continue
 		}
 		added.deadline = c.getRetryDeadline(added.getKey())
-		encoded = codec.Append(encoded[:0], &added.transfer)
+		var message codec.Message = &added.transfer
+		if transfer.Kind != protocol.TransferPlain {
+			message = (*protocol.ExtendedTransfer)(&added.transfer)
+		}
+		encoded = codec.Append(encoded[:0], message)
 		// A cancelled call's transfer may be signed after the call has returned.
 		added.byteCount, added.transfer.Reference = len(encoded), slices.Clone(transfer.Reference)
+		added.transfer.HashLock, added.transfer.Preimage = clonePointer(transfer.HashLock), clonePointer(transfer.Preimage)
+		added.transfer.Reservation = clonePointer(transfer.Reservation)
 		target := byAccount[transfer.Debit]
 		if target == nil {
 			target = &sequence{call: call}
@@ -119,6 +128,13 @@ func (c *Client) newSendCall(transfers []protocol.Transfer, keepsOrder bool) *se
 		}
 	}
 	return call
+}
+
+func clonePointer[T any](value *T) *T {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
 }
 
 func (call *sendCall) run(ctx context.Context, onOutcome func(int, Outcome)) ([]Outcome, error) {

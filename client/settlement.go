@@ -12,7 +12,11 @@ import (
 
 // GetProof returns the proof of a transfer against the header of its block, which a return carries.
 func (c *Client) GetProof(ctx context.Context, key protocol.TransferKey) (*ProvenEntry, error) {
-	return getJSON(ctx, c, formatTransferPath(key)+"/proof", nil, func(proven *ProvenEntry) uint64 { return proven.Header.Height })
+	return c.readProof(ctx, formatTransferPath(key))
+}
+
+func (c *Client) readProof(ctx context.Context, entryPath string) (*ProvenEntry, error) {
+	return getJSON(ctx, c, entryPath+"/proof", nil, func(proven *ProvenEntry) uint64 { return proven.Header.Height })
 }
 
 // GetReturnedAmount returns how much of a transfer has been returned.
@@ -23,7 +27,8 @@ func (c *Client) GetReturnedAmount(ctx context.Context, key protocol.TransferKey
 // Return pays a transfer back from the account that it credited to the account that it debited.
 type Return struct {
 	// ID is the return's own, in the firm that received the original.
-	ID       protocol.TransferID
+	ID protocol.TransferID
+	// Original may be the key of a reservation, whose post is then returned.
 	Original protocol.TransferKey
 	// Amount 0 stands for the whole amount of the original, also after a partial return.
 	Amount    protocol.Amount
@@ -39,12 +44,15 @@ var ErrNotReturnable = errors.New("transfer cannot be returned")
 // An original that did not settle to this firm is CodeForbidden, CodeNotFound or ErrNotReturnable.
 func (c *Client) SignReturn(ctx context.Context, request Return) (*protocol.Transaction, error) {
 	proven, err := c.GetProof(ctx, request.Original)
+	if err == nil && proven.Entry.Result == protocol.ResultReserved {
+		proven, err = c.GetEndingProof(ctx, request.Original)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read original %s of firm %d: %w", request.Original.ID, request.Original.Firm, err)
 	}
 	original := &proven.Entry.Transfer
 	switch {
-	case proven.Entry.Firm != request.Original.Firm || original.ID != request.Original.ID:
+	case (protocol.TransferKey{Firm: proven.Entry.Firm, ID: original.ID}) != request.Original && original.GetPaymentKey() != request.Original:
 		return nil, fmt.Errorf("validator returned the proof of %s of firm %d, expected %s", original.ID, proven.Entry.Firm, request.Original.ID)
 	case proven.Entry.Result != protocol.ResultSettled:
 		return nil, fmt.Errorf("%w: %s has result %s", ErrNotReturnable, original.ID, proven.Entry.Result)

@@ -16,7 +16,7 @@ import (
 // ID, or look the ID up. Never replace it with a new ID.
 var ErrOutcomeUnknown = errors.New("outcome is unknown")
 
-// OutcomeError reports a definite outcome other than StatusSettled: this submission moved no money and
+// OutcomeError reports a definite outcome without an effect: this submission moved no money and
 // never will.
 type OutcomeError struct{ Outcome Outcome }
 
@@ -70,7 +70,7 @@ func (s *submission) hasExpiredEarly(index int, signingTime time.Time) bool {
 }
 
 func checkSettled(outcome *Outcome) error {
-	if outcome.Status != StatusSettled {
+	if !outcome.Status.HasEffect() {
 		return &OutcomeError{Outcome: *outcome}
 	}
 	return nil

@@ -35,5 +35,13 @@ func (a *Allowance) Validate() error {
 // ComputeAllowanceCost returns the cost in transfers if entryCount entries of the transaction, at least one, take a position.
 func (t *Transaction) ComputeAllowanceCost(entryCount int) int {
 	const bytesPerTransfer = 1024
-	return max(entryCount, len(t.Encoded)/bytesPerTransfer)
+	return max(entryCount*t.GetKind().GetAllowanceCost(), len(t.Encoded)/bytesPerTransfer)
+}
+
+// GetAllowanceCost returns the cost of one entry. A reservation also pays for the release that the ledger may write.
+func (k TransferKind) GetAllowanceCost() int {
+	if k == TransferReservation {
+		return 2
+	}
+	return 1
 }

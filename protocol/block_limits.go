@@ -32,7 +32,11 @@ func (l *BlockLimits) Code(c *codec.Coder) {
 // No block of version 1 can reach the limit.
 func (l BlockLimits) GetMaxEntries(rules *Rules) int {
 	const baseBytes = 160 << 20
-	return max(int(l.Bytes)/(baseBytes/rules.BaseEntryLimit), rules.BaseEntryLimit)
+	entryCount := max(int(l.Bytes)/(baseBytes/rules.BaseEntryLimit), rules.BaseEntryLimit)
+	if rules.AllowsReservations {
+		return entryCount - MaxLedgerEntries
+	}
+	return entryCount
 }
 
 // Validate checks the range of each limit.

@@ -76,6 +76,15 @@ func buildMessages() []codec.Message {
 		if kind != TransferLeg {
 			proof.Transfer.Group = nil
 		}
+		if kind != TransferReservation {
+			proof.Transfer.ReserveUntil, proof.Transfer.HashLock = 0, nil
+		}
+		if !kind.IsAnswer() {
+			proof.Transfer.Reservation = nil
+		}
+		if kind != TransferPost {
+			proof.Transfer.Preimage = nil
+		}
 		messages = append(messages, proof)
 	}
 	var actions []Action

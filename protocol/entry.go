@@ -17,7 +17,7 @@ type Position struct {
 // Result is the final outcome of an entry. Its text form is its name.
 type Result uint8
 
-// Results. Only ResultSettled changes state. Values are stored and hashed, so they never change.
+// Results. Only ResultSettled moves money. Values are stored and hashed, so they never change.
 const (
 	ResultSettled Result = iota + 1
 	ResultInsufficientFunds
@@ -48,6 +48,14 @@ const (
 	ResultReturnExceedsOriginal
 	ResultGroupRejected
 	ResultAgentLimitExceeded
+	ResultReserved
+	ResultVoided
+	ResultTimedOut
+	ResultUnknownReservation
+	ResultDeadlinePassed
+	ResultDeadlineTooLate
+	ResultAmountMismatch
+	ResultWrongPreimage
 )
 
 var resultNames = []string{
@@ -57,6 +65,12 @@ var resultNames = []string{
 	"account_exists", "duplicate_key", "invalid_key", "invalid_possession_proof", "beacon_bound_violated",
 	"last_administration_key", "limit_exceeded", "invalid_action", "account_not_empty",
 	"unknown_original", "return_exceeds_original", "group_rejected", "agent_limit_exceeded",
+	"reserved", "voided", "timed_out", "unknown_reservation", "deadline_passed", "deadline_too_late", "amount_mismatch", "wrong_preimage",
+}
+
+// IsRejection reports whether an entry with this result has changed nothing, except that it has used its ID and an allowance.
+func (r Result) IsRejection() bool {
+	return r != ResultSettled && r != ResultReserved && r != ResultVoided && r != ResultTimedOut
 }
 
 // formatEnum returns the name of an enumeration value; values count from 1.
@@ -89,7 +103,9 @@ func (r *Result) UnmarshalText(text []byte) error { return parseEnum("result", r
 func HashTransfer(network Network, firm FirmID, transfer *Transfer) Hash {
 	if transfer.Kind != TransferPlain {
 		extended := ExtendedTransfer(*transfer) // a copy, so that a plain transfer does not escape to the heap
-		return network.Digest("extended-transfer", binary.BigEndian.AppendUint16(nil, uint16(firm)), codec.Encode(&extended))
+		const maxOtherBytes = 128
+		buffer := binary.BigEndian.AppendUint16(make([]byte, 0, maxOtherBytes+len(transfer.Reference)), uint16(firm))
+		return network.Digest("extended-transfer", codec.Append(buffer, &extended))
 	}
 	var storage [47]byte
 	fields := binary.BigEndian.AppendUint16(storage[:0], uint16(firm))

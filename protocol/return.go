@@ -58,7 +58,7 @@ func (p *OriginalProof) VerifyInclusion(network Network) (Position, Hash, error)
 	if header.Height == 0 {
 		return Position{}, Hash{}, errors.New("header has height 0, which has no entry")
 	}
-	leaf := HashEntry(network, p.Salt, HashTransfer(network, p.Transfer.Debit.Firm(), &p.Transfer), ResultSettled)
+	leaf := HashEntry(network, p.Salt, HashTransfer(network, p.Transfer.GetOwner(), &p.Transfer), ResultSettled)
 	if err := VerifyMerklePath(network, header.EntriesRoot, leaf, p.Index, header.EntryCount, p.Path); err != nil {
 		return Position{}, Hash{}, err
 	}
@@ -69,12 +69,14 @@ func (p *OriginalProof) VerifyInclusion(network Network) (Position, Hash, error)
 func NewReturn(id TransferID, original *Transfer, amount Amount, reference []byte) Transfer {
 	return Transfer{
 		ID: id, Debit: original.Credit, Credit: original.Debit, Currency: original.Currency, Amount: amount, Reference: reference,
-		Kind: TransferReturn, ReturnOf: new(original.ID),
+		Kind: TransferReturn, ReturnOf: new(original.GetPaymentKey().ID),
 	}
 }
 
 // IsReturnable reports whether a settled transfer of this kind can be the original of a return.
-func (k TransferKind) IsReturnable() bool { return k == TransferPlain || k == TransferLeg }
+func (k TransferKind) IsReturnable() bool {
+	return k == TransferPlain || k == TransferLeg || k == TransferPost
+}
 
 func validateReturns(returns []Transfer, originals []OriginalProof) error {
 	if len(returns) > MaxTransactionReturns {
@@ -95,8 +97,8 @@ func validateReturn(transfer, original *Transfer) error {
 	switch {
 	case !original.Kind.IsReturnable():
 		return fmt.Errorf("the original has kind %s, which cannot be returned", original.Kind)
-	case *transfer.ReturnOf != original.ID:
-		return fmt.Errorf("it names %s, but carries the proof of %s", transfer.ReturnOf, original.ID)
+	case *transfer.ReturnOf != original.GetPaymentKey().ID:
+		return fmt.Errorf("it names %s, but carries the proof of %s", transfer.ReturnOf, original.GetPaymentKey().ID)
 	case transfer.Debit != original.Credit || transfer.Credit != original.Debit:
 		return fmt.Errorf("it pays from %s to %s, expected from %s to %s", transfer.Debit, transfer.Credit, original.Credit, original.Debit)
 	case transfer.Currency != original.Currency:

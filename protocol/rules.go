@@ -30,6 +30,9 @@ type Rules struct {
 	CommitsCheckpoints bool
 	// CommitsState makes the CheckpointHash cover a compacted state too, which is what a sync downloads.
 	CommitsState bool
+	// AllowsReservations is AllowsExtendedTransfers for reservations, posts and voids, and lets the ledger write releases. It needs
+	// CommitsStateTable.
+	AllowsReservations bool
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
 	// skipped, like a transaction with an unknown key, and their batch stays valid.
 	AllowsExtendedTransfers bool
@@ -132,6 +135,7 @@ var rulesByVersion = []Rules{
 		BoundsCommitteePeriod:         true,
 		AllowsFallbackSeed:            true,
 		CommitsCheckpoints:            true,
+		AllowsReservations:            true,
 		AllowsExtendedTransfers:       true,
 		FallbackSeedCoversAccumulator: true,
 		CommitsState:                  true,

@@ -28,9 +28,15 @@ type Transfer struct {
 	Kind      TransferKind `json:"kind,omitzero"`
 	Amount    Amount       `json:"amount"`
 	Reference []byte       `json:"reference,omitempty"`
-	// ReturnOf is the ID of a return's original, which belongs to the firm of Credit.
+	// ReturnOf is the ID in the GetPaymentKey of a return's original, which belongs to the firm of Credit.
 	ReturnOf *TransferID `json:"return_of,omitempty"`
 	Group    *GroupLink  `json:"group,omitempty"`
+	// ReserveUntil is the last ledger time at which a reservation can be posted. With HashLock, the post needs its Preimage.
+	ReserveUntil Time  `json:"reserve_until_ms,omitzero"`
+	HashLock     *Hash `json:"hash_lock,omitempty"`
+	// Reservation is the ID of the reservation that a post or void ends, which belongs to the firm of Debit.
+	Reservation *TransferID `json:"reservation,omitempty"`
+	Preimage    *Preimage   `json:"preimage,omitempty"`
 }
 
 // Code implements codec.Message for the fields of a plain transfer. ExtendedTransfer codes all of them.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -15,14 +16,18 @@ type TransferKind uint8
 
 // Transfer kinds. Values are signed and hashed, so they never change.
 const (
-	TransferPlain     TransferKind = iota
-	TransferReturn                 // pays back a part or all of the transfer ReturnOf
-	TransferLeg                    // settles together with the other legs of Group, or not at all
-	TransferFunding                // a settlement agent credits Credit; Debit is ExternalAccount
-	TransferDefunding              // a settlement agent debits Debit; Credit is ExternalAccount
+	TransferPlain       TransferKind = iota
+	TransferReturn                   // pays back a part or all of the transfer ReturnOf
+	TransferLeg                      // settles together with the other legs of Group, or not at all
+	TransferFunding                  // a settlement agent credits Credit; Debit is ExternalAccount
+	TransferDefunding                // a settlement agent debits Debit; Credit is ExternalAccount
+	TransferReservation              // makes Amount of Debit unavailable, until the firm of Credit answers or ReserveUntil passes
+	TransferPost                     // the firm of Credit settles Amount of Reservation, and releases the rest
+	TransferVoid                     // the firm of Credit releases Reservation, which has Amount
+	TransferRelease                  // the ledger itself releases the reservation with ID. No transaction has this kind
 )
 
-var transferKindNames = []string{"return", "leg", "funding", "defunding"}
+var transferKindNames = []string{"return", "leg", "funding", "defunding", "reservation", "post", "void", "release"}
 
 func (k TransferKind) String() string {
 	if k == TransferPlain {
@@ -46,6 +51,11 @@ func (k *TransferKind) UnmarshalText(text []byte) error {
 // NeedsAgent reports whether only a settlement agent may sign a transfer of this kind.
 func (k TransferKind) NeedsAgent() bool { return k == TransferFunding || k == TransferDefunding }
 
+// CanShareTransaction reports whether one transaction may have transfers of both kinds.
+func (k TransferKind) CanShareTransaction(other TransferKind) bool {
+	return k == other || k.NeedsAgent() && other.NeedsAgent() || k.IsAnswer() && other.IsAnswer()
+}
+
 // ExternalAccount, F65535-0, is the other side of funding and defunding: the money outside the ledger.
 const ExternalAccount AccountID = math.MaxUint16 << 48
 
@@ -68,6 +78,8 @@ func (t *ExtendedTransfer) Code(c *codec.Coder) {
 			t.Group = link
 		}
 	case TransferFunding, TransferDefunding:
+	case TransferReservation, TransferPost, TransferVoid, TransferRelease:
+		t.codeReservationFields(c)
 	default:
 		c.Fail(fmt.Errorf("transfer kind is %d, expected 1 to %d", uint8(t.Kind), len(transferKindNames)))
 	}
@@ -87,11 +99,11 @@ func (t *Transfer) validateKind() error {
 	case t.Kind == TransferDefunding && t.Credit != ExternalAccount:
 		return fmt.Errorf("defunding credits %s, expected %s", t.Credit, ExternalAccount)
 	}
-	return nil
+	return t.validateReservationFields()
 }
 
 // GetKind returns the kind of the transaction's first transfer, or TransferPlain for an operation. All transfers of a
-// valid transaction have one kind, except that funding and defunding can be mixed.
+// valid transaction have one kind, except that funding and defunding can be mixed, and so can posts and voids.
 func (t *Transaction) GetKind() TransferKind {
 	if len(t.Transfers) == 0 {
 		return TransferPlain
@@ -100,9 +112,10 @@ func (t *Transaction) GetKind() TransferKind {
 }
 
 // MayDebit reports whether the transaction's signers, once authorized, may debit the account of the transfer at index.
+// A reservation gives that right to its payee.
 func (t *Transaction) MayDebit(index int) bool {
 	transfer := &t.Transfers[index]
-	return transfer.Debit.Firm() == t.Firm || transfer.Kind == TransferLeg || transfer.Kind.NeedsAgent()
+	return transfer.GetOwner() == t.Firm || transfer.Kind == TransferLeg || transfer.Kind.NeedsAgent()
 }
 
 // Attachments are what a transaction needs besides its transfers. They are signed, and are in no content hash.
@@ -129,8 +142,11 @@ func (t *Transaction) codeExtendedBody(c *codec.Coder) {
 // validateKinds checks the rules that concern all transfers of the transaction together.
 func (t *Transaction) validateKinds(network Network) error {
 	kind := t.GetKind()
+	if kind == TransferRelease {
+		return errors.New("only the ledger writes a transfer of kind release")
+	}
 	for index := range t.Transfers {
-		if other := t.Transfers[index].Kind; other != kind && (!other.NeedsAgent() || !kind.NeedsAgent()) {
+		if other := t.Transfers[index].Kind; !kind.CanShareTransaction(other) {
 			return fmt.Errorf("transfer %d has kind %s, but transfer 0 has kind %s", index, other, kind)
 		}
 		if kind.NeedsAgent() && t.Transfers[index].Currency != t.Transfers[0].Currency {
@@ -152,4 +168,14 @@ func (t *Transaction) validateKinds(network Network) error {
 		return validateReturns(t.Transfers, attachments.Originals)
 	}
 	return nil
+}
+
+// IsSupportedBy reports whether a block with rules gives positions to the transaction's kind, and to those that it returns.
+func (t *Transaction) IsSupportedBy(rules *Rules) bool {
+	kind := t.GetKind()
+	needsReservations := kind.NeedsReservations()
+	if kind == TransferReturn {
+		needsReservations = slices.ContainsFunc(t.Attachments.Originals, func(original OriginalProof) bool { return original.Transfer.Kind.NeedsReservations() })
+	}
+	return kind == TransferPlain || rules.AllowsExtendedTransfers && (rules.AllowsReservations || !needsReservations)
 }

@@ -38,7 +38,8 @@ type Movement struct {
 	Amount protocol.Amount `json:"amount"`
 	// Balance is that of Account after this movement.
 	Balance protocol.Amount `json:"balance"`
-	// Transfer is nil for funding and defunding. Its ID belongs to the firm of its debit account.
+	// Transfer is nil for funding and defunding. Its ID belongs to the firm of its debit account, but a post's to the payee:
+	// Transfer.GetPaymentKey has the payer's.
 	Transfer *protocol.Transfer `json:"transfer,omitempty"`
 	// Funding is set for the funding and defunding of a settlement agent.
 	Funding *Funding `json:"funding,omitempty"`

@@ -55,6 +55,12 @@ type TransferStatus string
 const (
 	// StatusSettled is final: the transfer has a certified position and took effect.
 	StatusSettled TransferStatus = "settled"
+	// StatusReserved is final for the reservation's own entry. A later entry with one of the next two, or StatusSettled, ends it.
+	StatusReserved TransferStatus = "reserved"
+	// StatusVoided is that of the payee's void, and of the ledger's release of a suspended firm's reservation.
+	StatusVoided TransferStatus = "voided"
+	// StatusTimedOut is that of the ledger's release after a deadline.
+	StatusTimedOut TransferStatus = "timed_out"
 	// StatusRejected is final: the transfer has a certified position, and Result says why it had no effect.
 	StatusRejected TransferStatus = "rejected"
 	// StatusExpired means that the signed transaction will never give the transfer a position.
@@ -84,7 +90,7 @@ type Outcome struct {
 	Firm             protocol.FirmID     `json:"firm"`
 	ID               protocol.TransferID `json:"id"`
 	Status           TransferStatus      `json:"status"`
-	// Result and Position are set for StatusSettled and StatusRejected.
+	// Result and Position are set if HasPosition holds.
 	Result   protocol.Result   `json:"result,omitzero"`
 	Position protocol.Position `json:"position,omitzero"`
 	// Code and Detail are set for StatusRefused, and for StatusPending if the validator cannot deliver.
@@ -107,23 +113,28 @@ type OutcomeProof struct {
 
 // GetResultStatus returns the status of a transfer that was certified with result.
 func GetResultStatus(result protocol.Result) TransferStatus {
-	if result == protocol.ResultSettled {
-		return StatusSettled
+	if result.IsRejection() {
+		return StatusRejected
 	}
-	return StatusRejected
+	return TransferStatus(result.String())
+}
+
+// HasEffect reports whether a transfer with this status has a position and was not rejected.
+func (s TransferStatus) HasEffect() bool {
+	return s == StatusSettled || s == StatusReserved || s == StatusVoided || s == StatusTimedOut
 }
 
 // Key returns the ledger-wide key of the transfer.
 func (o *Outcome) Key() protocol.TransferKey { return protocol.TransferKey{Firm: o.Firm, ID: o.ID} }
 
 // HasPosition reports whether a certified block holds the transfer's final result.
-func (o *Outcome) HasPosition() bool { return o.Status == StatusSettled || o.Status == StatusRejected }
+func (o *Outcome) HasPosition() bool { return o.Status.HasEffect() || o.Status == StatusRejected }
 
 // TransferRecord is the response of GET /v1/transfers/{firm}/{id}.
 type TransferRecord struct {
 	Firm protocol.FirmID     `json:"firm"`
 	ID   protocol.TransferID `json:"id"`
-	// Status is StatusSettled, StatusRejected or StatusPending. Client.GetTransfer adds StatusExpired.
+	// Status is that of Result, or StatusPending. Client.GetTransfer adds StatusExpired.
 	Status   TransferStatus    `json:"status"`
 	Result   protocol.Result   `json:"result,omitzero"`
 	Position protocol.Position `json:"position,omitzero"`
@@ -142,11 +153,16 @@ type Account struct {
 	Currency    protocol.Currency  `json:"currency"`
 	Balance     protocol.Amount    `json:"balance"`
 	CreditLimit protocol.Amount    `json:"credit_limit"`
-	IsClosed    bool               `json:"closed,omitzero"`
-	Height      uint64             `json:"height"`
+	// Reserved is the part of Balance and CreditLimit that open reservations hold.
+	Reserved protocol.Amount `json:"reserved,omitzero"`
+	IsClosed bool            `json:"closed,omitzero"`
+	Height   uint64          `json:"height"`
 	// StaleMillis is as in Status.
 	StaleMillis int64 `json:"stale_ms,omitzero"`
 }
+
+// GetAvailable returns the balance without the reserved amount. A transfer may take it down to minus the credit limit.
+func (a *Account) GetAvailable() protocol.Amount { return a.Balance - a.Reserved }
 
 // Block is the public part of a certified block.
 type Block struct {

@@ -50,8 +50,12 @@ func newAccountGetCommand() *cobra.Command {
 			if account.StaleMillis > 0 {
 				height += fmt.Sprintf(" (NOT CURRENT: this block is %s old)", formatAge(account.StaleMillis))
 			}
+			balance := formatMoney(account.Balance, account.Currency)
+			if account.Reserved > 0 {
+				balance += fmt.Sprintf("\nreserved      %s\navailable     %s", formatMoney(account.Reserved, account.Currency), formatMoney(account.GetAvailable(), account.Currency))
+			}
 			return cli.Printf(command, account, "account       %s\nbalance       %s\ncredit limit  %s\nheight        %s",
-				name, formatMoney(account.Balance, account.Currency), formatMoney(account.CreditLimit, account.Currency), height)
+				name, balance, formatMoney(account.CreditLimit, account.Currency), height)
 		}),
 	}
 	connection.AddFlags(command)

@@ -20,6 +20,9 @@ func writeAccountLine(output io.Writer, account *client.Account) {
 	}
 	fmt.Fprintf(output, "%-14s %s  balance %16s  credit limit %s", account.ID, account.Currency,
 		formatAmount(account.Balance), formatAmount(account.CreditLimit))
+	if account.Reserved > 0 {
+		fmt.Fprintf(output, "  reserved %s", formatAmount(account.Reserved))
+	}
 	if account.IsClosed {
 		fmt.Fprint(output, "  closed")
 	}

@@ -22,6 +22,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newConnectorCommand(),
 		newTransferCommand(),
+		newReservationCommand(),
 		newGroupCommand(),
 		newAgentCommand(),
 		newAccountCommand(),

@@ -65,6 +65,9 @@ func describePayment(transfer *protocol.Transfer) string {
 	if transfer.ReturnOf != nil {
 		text += fmt.Sprintf(" as a return of %s", transfer.ReturnOf)
 	}
+	if transfer.Kind.NeedsReservations() {
+		text += describeReservationStep(transfer)
+	}
 	if link := transfer.Group; link != nil {
 		text += fmt.Sprintf(" as leg %d of %d in group %s", link.LegIndex, link.LegCount, link.Hash)
 	}
@@ -133,6 +136,9 @@ func writeTransferRecord(output io.Writer, record *client.TransferRecord) {
 	fmt.Fprintf(output, "time       %s\n", wire.FormatTime(record.Timestamp))
 	if transfer := record.Transfer; transfer != nil {
 		fmt.Fprintf(output, "payment    %s\n", describePayment(transfer))
+		if transfer.Preimage != nil {
+			fmt.Fprintf(output, "preimage   %s\n", transfer.Preimage)
+		}
 		if len(transfer.Reference) > 0 {
 			fmt.Fprintf(output, "reference  %s\n", quoteReference(transfer.Reference, protocol.MaxReferenceBytes))
 		}
@@ -144,6 +150,7 @@ func newTransferReceiptCommand() *cobra.Command {
 	var key protocol.TransferKey
 	var outputFile string
 	var trustedHeight uint64
+	var isEnding bool
 	command := &cobra.Command{
 		Use:   "receipt ID",
 		Short: "Write a receipt that proves a transfer's position and result offline",
@@ -157,7 +164,11 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 			if err := cmp.Or(err, key.ID.UnmarshalText([]byte(arguments[0]))); err != nil {
 				return err
 			}
-			receipt, err := ledger.GetReceipt(ctx, key)
+			getReceipt := ledger.GetReceipt
+			if isEnding {
+				getReceipt = ledger.GetEndingReceipt
+			}
+			receipt, err := getReceipt(ctx, key)
 			if err != nil {
 				return err
 			}
@@ -165,7 +176,11 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 				return fmt.Errorf("the validator returned an invalid receipt: %w", err)
 			}
 			entry := &receipt.Entry
-			if entry.Firm != key.Firm || entry.Transfer.ID != key.ID {
+			provenKey, provesEnding := protocol.TransferKey{Firm: entry.Firm, ID: entry.Transfer.ID}, entry.Transfer.Kind == protocol.TransferRelease
+			if isEnding && entry.Transfer.Kind.IsAnswer() && !entry.Result.IsRejection() {
+				provenKey, provesEnding = entry.Transfer.GetPaymentKey(), true
+			}
+			if provenKey != key || provesEnding != isEnding {
 				return fmt.Errorf("the validator returned the receipt of %s of firm %d", entry.Transfer.ID, entry.Firm)
 			}
 			if trustedHeight > entry.Position.Height {
@@ -186,6 +201,7 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 	connection.AddFlags(command)
 	addFirmFlag(command, &key.Firm, "`ID` of the paying firm: 3 for account F3-1042")
 	command.Flags().Uint64Var(&trustedHeight, "checkpoint", 0, "`height` of the verifier's state file; adds the proof that its 'verify receipt --state' may need")
+	command.Flags().BoolVar(&isEnding, "ending", false, "prove the post, void or release that ended the reservation with this ID")
 	command.Flags().StringVar(&outputFile, "out", "", "new `file` for the receipt (default: standard output)")
 	return command
 }

@@ -111,7 +111,7 @@ func writeMovement(output io.Writer, movement *client.Movement) {
 	fmt.Fprintf(output, "%s  %-10s %-9s %+14d %s  balance %-14d", wire.FormatTime(movement.Timestamp),
 		fmt.Sprintf("%d/%d", movement.Position.Height, movement.Position.Index), movementType, movement.Amount, movement.Currency, movement.Balance)
 	if transfer := movement.Transfer; transfer != nil {
-		fmt.Fprintf(output, " %-10s %s", counterparty, transfer.ID)
+		fmt.Fprintf(output, " %-10s %s", counterparty, transfer.GetPaymentKey().ID)
 		if len(transfer.Reference) > 0 {
 			fmt.Fprint(output, " ", quoteReference(transfer.Reference, 60))
 		}

@@ -18,7 +18,7 @@ func newTransferRejectedCommand() *cobra.Command {
 	var firm protocol.FirmID
 	command := &cobra.Command{
 		Use:     "rejected",
-		Short:   "List a firm's transfers that have a position and did not settle",
+		Short:   "List a firm's transfers that have a position and were rejected",
 		Example: "  dovetail transfer rejected --devnet devnet --firm 0 --from-height 100",
 	}
 	addFirmFlag(command, &firm, "`ID` of the firm")
@@ -28,10 +28,12 @@ func newTransferRejectedCommand() *cobra.Command {
 			return client.Checkpoint{}, err
 		}
 		payments := slices.DeleteFunc(page.Transfers, func(record client.TransferRecord) bool { return paymentrun.IsMarker(record.Transfer) })
-		return page.Checkpoint, printElements(command, payments, func(output io.Writer, record *client.TransferRecord) {
-			fmt.Fprintf(output, "%s  %d/%d  %s  %s  %s\n", wire.FormatTime(record.Timestamp), record.Position.Height, record.Position.Index,
-				record.ID, record.Result, describePayment(record.Transfer))
-		})
+		return page.Checkpoint, printElements(command, payments, writeRecordLine)
 	})
 	return command
+}
+
+func writeRecordLine(output io.Writer, record *client.TransferRecord) {
+	fmt.Fprintf(output, "%s  %d/%d  %s  %s  %s\n", wire.FormatTime(record.Timestamp), record.Position.Height, record.Position.Index,
+		record.ID, record.Result, describePayment(record.Transfer))
 }

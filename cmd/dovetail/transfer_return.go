@@ -46,6 +46,9 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 	}
 	record, err := queryLedger(command, &o.connection, func(ledger *client.Client, ctx context.Context) (*client.TransferRecord, error) {
 		record, err := ledger.GetTransfer(ctx, key)
+		if err == nil && record.Status == client.StatusReserved {
+			record, err = ledger.GetEnding(ctx, key, 0)
+		}
 		if err == nil && record.Status == client.StatusPending {
 			err = fmt.Errorf("%s of firm %d is pending", key.ID, key.Firm)
 		}
@@ -56,7 +59,7 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 	}
 	original := record.Transfer
 	if record.Status != client.StatusSettled || original == nil || !original.Kind.IsReturnable() {
-		return fmt.Errorf("%s of firm %d is not a settled payment or leg, so it cannot be returned", key.ID, key.Firm)
+		return fmt.Errorf("%s of firm %d is not a settled payment, leg or post, so it cannot be returned", key.ID, key.Firm)
 	}
 	transfer := protocol.NewReturn(id, original, original.Amount, []byte(o.reference))
 	if command.Flags().Changed("amount") || command.Flags().Changed("amount-major") {

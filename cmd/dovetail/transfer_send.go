@@ -83,10 +83,8 @@ runs had already paid every row of the file, so that this run paid nothing.`,
 	}
 	options.addPaymentFlags(command)
 	options.addEncryptionFlags(command)
+	options.addAccountFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&options.from, "from", "", "`account` to debit, such as F0-1; its firm signs")
-	flags.StringVar(&options.to, "to", "", "`account` to credit")
-	flags.StringVar(&options.currency, "currency", "", "currency `code` of both accounts, such as USD")
 	flags.Func("file", "CSV `file` of transfers", func(path string) error {
 		if flags.Changed("file") { // Keeping only the last one would leave the other unpaid.
 			return errors.New("the flag is repeated, expected one file; run the command once for each")
@@ -128,16 +126,33 @@ func (o *sendOptions) newSigningClient(firm protocol.FirmID) (*client.Client, er
 	return client.New(config)
 }
 
-// addPaymentFlags registers the flags of every command that sends a transfer.
+func (o *sendOptions) addAccountFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&o.from, "from", "", "`account` to debit, such as F0-1; its firm signs")
+	flags.StringVar(&o.to, "to", "", "`account` to credit")
+	flags.StringVar(&o.currency, "currency", "", "currency `code` of both accounts, such as USD")
+}
+
+// addPaymentFlags registers the flags of every command that sends a transfer with an amount and a reference.
 func (o *sendOptions) addPaymentFlags(command *cobra.Command) {
-	o.connection.AddFlags(command)
-	o.connection.AddKeyFlag(command, protocol.RolePayment)
+	o.addSubmissionFlags(command)
+	o.addAmountFlags(command)
+	command.Flags().StringVar(&o.reference, "reference", "", "`text` for the payee, which every firm can read")
+}
+
+func (o *sendOptions) addAmountFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.amount, "amount", "", "`amount` in minor units, such as 1250 for 12.50")
 	flags.StringVar(&o.amountMajor, "amount-major", "", "`amount` in major units, such as 12.50")
-	flags.StringVar(&o.reference, "reference", "", "`text` for the payee, which every firm can read")
-	flags.StringVar(&o.id, "id", "", "`UUID` that makes a retry safe (default: a new one)")
 	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
+}
+
+// addSubmissionFlags registers the flags of every command that sends a transfer.
+func (o *sendOptions) addSubmissionFlags(command *cobra.Command) {
+	o.connection.AddFlags(command)
+	o.connection.AddKeyFlag(command, protocol.RolePayment)
+	flags := command.Flags()
+	flags.StringVar(&o.id, "id", "", "`UUID` that makes a retry safe (default: a new one)")
 	flags.DurationVar(&o.expiry, "expiry", client.DefaultExpiry, "ledger time after which a signed transfer can no longer settle")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if o.decimalSeparator != "" && o.decimalSeparator != "." && o.decimalSeparator != "," {
@@ -207,21 +222,34 @@ func (o *sendOptions) parsePayment(command *cobra.Command) (transfer protocol.Tr
 	return transfer, err
 }
 
-func (o *sendOptions) sendTransfer(command *cobra.Command) error {
+// parseTransfer is parsePayment with the flags of addAccountFlags.
+func (o *sendOptions) parseTransfer(command *cobra.Command) (protocol.Transfer, error) {
 	transfer, err := o.parsePayment(command)
+	if err != nil {
+		return transfer, err
+	}
+	if err := transfer.Debit.UnmarshalText([]byte(o.from)); err != nil {
+		return transfer, fmt.Errorf("--from: %w", err)
+	}
+	if err := transfer.Credit.UnmarshalText([]byte(o.to)); err != nil {
+		return transfer, fmt.Errorf("--to: %w", err)
+	}
+	return transfer, nil
+}
+
+func (o *sendOptions) sendTransfer(command *cobra.Command) error {
+	transfer, err := o.parseTransfer(command)
 	if err != nil {
 		return err
 	}
-	if err := transfer.Debit.UnmarshalText([]byte(o.from)); err != nil {
-		return fmt.Errorf("--from: %w", err)
-	}
-	if err := transfer.Credit.UnmarshalText([]byte(o.to)); err != nil {
-		return fmt.Errorf("--to: %w", err)
-	}
+	return o.sendParsedTransfer(command, transfer)
+}
+
+func (o *sendOptions) sendParsedTransfer(command *cobra.Command, transfer protocol.Transfer) error {
 	if err := transfer.Validate(); err != nil {
 		return err
 	}
-	return o.runSend(command, transfer.Debit.Firm(), &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
+	return o.runSend(command, transfer.GetOwner(), &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
 		return o.sendEncrypted(ctx, ledger, transfer, ledger.Send)
 	})
 }
@@ -273,7 +301,7 @@ func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, 
 		return outcome, err
 	}
 	outcome = client.Outcome{Firm: key.Firm, ID: key.ID, Status: record.Status, Result: record.Result, Position: record.Position}
-	if outcome.Status != client.StatusSettled {
+	if !outcome.Status.HasEffect() {
 		return outcome, &client.OutcomeError{Outcome: outcome}
 	}
 	return outcome, nil
@@ -293,10 +321,10 @@ func (o *sendOptions) encryptReference(ctx context.Context, ledger *client.Clien
 }
 
 func describeOutcome(outcome *client.Outcome) string {
-	if outcome.Status != client.StatusSettled {
+	if !outcome.Status.HasEffect() {
 		return fmt.Sprintf("%s: ID %s of firm %d", outcome.Status, outcome.ID, outcome.Firm)
 	}
-	return fmt.Sprintf("settled at height %d, index %d: ID %s of firm %d", outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
+	return fmt.Sprintf("%s at height %d, index %d: ID %s of firm %d", outcome.Status, outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
 }
 
 // mayHideEarlierSubmission reports a refusal that is caused by this run's connection, validator or key, and not by the payment. Another
@@ -330,7 +358,7 @@ func (o *sendOptions) runSend(command *cobra.Command, firm protocol.FirmID, tran
 	outcome, err := send(ctx, ledger)
 	if err == nil {
 		if err := cli.Printf(command, outcome, "%s", describeOutcome(&outcome)); err != nil {
-			return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("the transfer settled, but writing its outcome failed: %w; to get it, repeat the command with --id %s", err, transfer.ID)}
+			return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("the transfer has status %s, but writing its outcome failed: %w; to get it, repeat the command with --id %s", outcome.Status, err, transfer.ID)}
 		}
 		return nil
 	}

@@ -194,6 +194,9 @@ func (v *receiptVerifier) printVerification(command *cobra.Command, data []byte)
 		TrustedHeight: v.chain.Height(), IsConfirmed: v.usesNodeConfirmation(),
 	}
 	if entry.Result != protocol.ResultSettled {
+		err = &cli.ExitError{Status: exitTransferNotSettled, Err: fmt.Errorf("the receipt proves that this entry moved no money: %s", entry.Result)}
+	}
+	if entry.Result.IsRejection() {
 		err = &cli.ExitError{Status: exitTransferNotSettled, Err: fmt.Errorf("the receipt proves that the transfer was rejected: %s", entry.Result)}
 	}
 	return cmp.Or(err, cli.Print(command, report, report.writeText))

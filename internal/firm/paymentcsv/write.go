@@ -128,7 +128,7 @@ func (w *StatementWriter) WriteMovement(movement *wire.Movement) error {
 	movementType, counterparty := DescribeMovement(movement)
 	var id, reference, encodedReference string
 	if movement.Transfer != nil {
-		id = movement.Transfer.ID.String()
+		id = movement.Transfer.GetPaymentKey().ID.String()
 		reference, encodedReference = formatReference(movement.Transfer.Reference)
 	} else if movement.Funding != nil {
 		id = movement.Funding.ID.String()

@@ -33,9 +33,10 @@ type entry struct {
 	decryptionErr error
 }
 
-func (e *entry) isSettled() bool { return e != nil && e.result == protocol.ResultSettled }
+// isSettled also holds for a reservation, which may pay, so that no row with its ID is retried.
+func (e *entry) isSettled() bool { return e != nil && !e.result.IsRejection() }
 
-func (e *entry) isRejected() bool { return e != nil && e.result != protocol.ResultSettled }
+func (e *entry) isRejected() bool { return e != nil && e.result.IsRejection() }
 
 func (e *entry) getTime() time.Time { return time.UnixMilli(int64(e.timestamp)) }
 

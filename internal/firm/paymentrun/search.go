@@ -121,7 +121,7 @@ func readPages(ctx context.Context, readPage pageReader, startHeight, endHeight 
 }
 
 func (s *feedSearch) addDebit(movement *client.Movement) {
-	if transfer := movement.Transfer; movement.Amount < 0 && transfer != nil && !s.matchedIDs[transfer.ID] {
+	if transfer := movement.Transfer; movement.Amount < 0 && transfer != nil && transfer.Kind != protocol.TransferPost && !s.matchedIDs[transfer.ID] {
 		s.debits[transfer.ID] = &entry{transfer: transfer, position: movement.Position, timestamp: movement.Timestamp}
 	}
 }

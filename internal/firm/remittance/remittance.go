@@ -2,7 +2,6 @@
 package remittance
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -63,10 +62,9 @@ func (k *Keyring) Decrypt(transfer *protocol.Transfer) error {
 
 // HasEqualContent reports whether two transfers with decrypted references are the same payment, whatever their IDs.
 func HasEqualContent(left, right *protocol.Transfer) bool {
-	hasEqualOriginal := left.ReturnOf == right.ReturnOf || left.ReturnOf != nil && right.ReturnOf != nil && *left.ReturnOf == *right.ReturnOf
-	hasEqualAccounts := left.Debit == right.Debit && left.Credit == right.Credit
-	hasEqualAmount := left.Currency == right.Currency && left.Amount == right.Amount
-	return left.Kind == right.Kind && hasEqualOriginal && hasEqualAccounts && hasEqualAmount && bytes.Equal(left.Reference, right.Reference)
+	renamed := *right
+	renamed.ID = left.ID
+	return protocol.HashTransfer(protocol.Network{}, 0, left) == protocol.HashTransfer(protocol.Network{}, 0, &renamed)
 }
 
 // Encrypter encrypts the references of one paying firm.

@@ -23,7 +23,8 @@ type routeExample struct {
 // listRouteExamples commits two blocks, and returns a request for each route. It fails the test if a route has none.
 func (f *fixture) listRouteExamples() (examples []routeExample) {
 	transfer := f.newTransfer(1)
-	f.commitBlock(f.sign(farExpiry, transfer))
+	reservationID, steps := f.signVoidedReservation()
+	f.commitBlock(f.sign(farExpiry, transfer), steps[0], steps[1])
 	f.commitPayments(1, 100, make([]byte, 4096))
 	var invalid []*protocol.Transaction
 	for range 4 {
@@ -37,10 +38,11 @@ func (f *fixture) listRouteExamples() (examples []routeExample) {
 		"/v1/transactions": encodeBody(append(invalid, f.sign(farExpiry, transfer))...),
 		lookupPath:         fmt.Sprintf(`{"ids": [%q]}`, transfer.ID),
 	}
-	parameters := strings.NewReplacer("accounts/{id}", "accounts/F0-1", "{id}", transfer.ID.String(), "{ids}", transfer.ID.String(), "{firm}", "0", "{height}", "1", "{index}", "0", "{epoch}", "0")
+	parameters := strings.NewReplacer("accounts/{id}", "accounts/F0-1", "{ids}", transfer.ID.String(), "{firm}", "0", "{height}", "1", "{index}", "0", "{epoch}", "0")
 	member := f.connectTLS(f.secrets.Firms[0].Access)
 	for _, route := range append(listRoutes(), newConsoleRoute()) {
-		example := routeExample{route, parameters.Replace(route.path), bodies[route.path]}
+		target := strings.Replace(parameters.Replace(route.path), "{id}", chooseExampleID(route, transfer.ID, reservationID).String(), 1)
+		example := routeExample{route, target, bodies[route.path]}
 		if route.path != console.Path {
 			if actual := f.request(member, example.target, example.openBody()); actual.status != 200 {
 				f.t.Fatalf("the example %s of route %s has status %d: %s", example.target, route.path, actual.status, actual.body)

@@ -19,8 +19,7 @@ func (s *Server) listAccounts(c *call) error {
 	if err := s.acquireStream(c); err != nil {
 		return err
 	}
-	head := s.ledger.Head()
-	page, err := s.ledger.ListAccounts(head.Registry, first, head.Header.Height, limit)
+	page, head, err := s.ledger.ListCurrentAccounts(first, limit)
 	if err != nil {
 		return err
 	}

@@ -84,7 +84,8 @@ func TestEveryRouteAnswersAsDocumented(t *testing.T) {
 	transfer := f.newTransfer(5)
 	transfer.Reference = []byte("invoice")
 	transaction := f.sign(farExpiry, transfer)
-	f.commitBlock(transaction)
+	reservationID, steps := f.signVoidedReservation()
+	f.commitBlock(transaction, steps[0], steps[1])
 	for _, route := range listRoutes() {
 		var body io.Reader
 		if route.path == lookupPath {
@@ -92,7 +93,7 @@ func TestEveryRouteAnswersAsDocumented(t *testing.T) {
 		} else if route.method == http.MethodPost {
 			body = strings.NewReader(encodeBody(transaction))
 		}
-		expectEqual(t, "status of "+route.path, f.request(&f.operator, fillPath(route, transfer.ID)+"?min_height=5", body).status, http.StatusOK)
+		expectEqual(t, "status of "+route.path, f.request(&f.operator, fillPath(route, chooseExampleID(route, transfer.ID, reservationID))+"?min_height=5", body).status, http.StatusOK)
 	}
 }
 

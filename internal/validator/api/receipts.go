@@ -9,9 +9,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// getReceipt uses the first format until the network has a protocol version that its verifiers lack.
-func (s *Server) getReceipt(c *call) error {
-	proof, block, err := s.proveTransfer(c)
+func (s *Server) getReceipt(c *call) error { return s.writeReceipt(c, s.proveTransfer) }
+
+// writeReceipt uses the first format until the network has a protocol version that its verifiers lack.
+func (s *Server) writeReceipt(c *call, prove entryProver) error {
+	proof, block, err := prove(c)
 	if err != nil {
 		return err
 	}

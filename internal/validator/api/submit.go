@@ -377,6 +377,9 @@ func (b *submission) lookUpResults(transaction candidate) error {
 			b.applyResult(transaction.offset+index, certified, transaction.HashEntryContent(b.server.network, index))
 		case !errors.Is(err, ledger.ErrNotFound):
 			return err
+		case transaction.GetKind().IsAnswer() && !transaction.MayDebit(index):
+			b.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
+				"firm %d cannot post or void a reservation to account %s", transaction.Firm, transaction.Transfers[index].Credit))
 		case transaction.Operation == nil && !transaction.MayDebit(index):
 			b.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
 				"firm %d cannot debit account %s", transaction.Firm, transaction.Transfers[index].Debit))
@@ -440,6 +443,9 @@ func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, 
 // checkAccounts leaves accounts that the caller may not read to execution: a refusal leaves no trace,
 // and would let a firm enumerate another firm's accounts unseen.
 func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *wire.Problem {
+	if transfer.Kind == protocol.TransferVoid {
+		return nil // Its credit account may be closed.
+	}
 	for _, side := range []struct {
 		account     protocol.AccountID
 		unknownCode wire.Code

@@ -23,17 +23,17 @@ func (c *call) reportUnknownID(head *ledger.Head, key protocol.TransferKey) erro
 
 func convertEntry(entry *ledger.Entry) *wire.TransferRecord {
 	return &wire.TransferRecord{
-		Firm: entry.Key.Firm, ID: entry.Key.ID, Status: wire.GetResultStatus(entry.Result), Result: entry.Result,
+		Firm: entry.GetOwner(), ID: entry.Key.ID, Status: wire.GetResultStatus(entry.Result), Result: entry.Result,
 		Position: entry.Position, Timestamp: entry.Timestamp, Transfer: entry.Transfer,
 	}
 }
 
-// mayRead reports whether the caller is the entry's firm, or has an account that the entry changed.
+// mayRead reports whether the caller is the entry's firm, or has an account of an entry that was not rejected.
 func (c *caller) mayRead(entry *ledger.Entry) bool {
-	if c.mayAccess(entry.Key.Firm) {
+	if c.mayAccess(entry.GetOwner()) {
 		return true
 	}
-	if entry.Transfer == nil || entry.Result != protocol.ResultSettled {
+	if entry.Transfer == nil || entry.Result.IsRejection() {
 		return false
 	}
 	return c.mayAccess(entry.Transfer.Credit.Firm()) || c.mayAccess(entry.Transfer.Debit.Firm())
@@ -48,7 +48,7 @@ func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *l
 	if err := s.concealLookup(c, key, err); err != nil {
 		return nil, head, err
 	}
-	return nil, head, newProblem(wire.CodeForbidden, "the credential of firm %d shows a transfer of firm %d only once it has settled with an account of firm %[1]d; at height %[3]d, this ID has not",
+	return nil, head, newProblem(wire.CodeForbidden, "the credential of firm %d shows a transfer of firm %d only once it has settled or is reserved with an account of firm %[1]d; at height %[3]d, this ID has not",
 		c.firm, key.Firm, head.Header.Height)
 }
 
@@ -103,11 +103,11 @@ func (s *Server) getEntry(c *call) error {
 	if err := c.chargeReads(int(block.Header.EntryCount / rowsPerRead)); err != nil {
 		return err
 	}
-	key, err := s.ledger.FindEntryKey(protocol.Position{Height: height, Index: uint32(index)})
-	if err != nil {
+	var entry *ledger.Entry
+	err = c.runBlocking(func() (err error) {
+		entry, err = s.ledger.GetEntryAt(protocol.Position{Height: height, Index: uint32(index)})
 		return err
-	}
-	entry, _, err := s.readEntry(c, key)
+	})
 	if err != nil {
 		return err
 	}
@@ -122,6 +122,15 @@ func (s *Server) getReturnedAmount(c *call) error {
 	entry, err := s.findTransfer(c)
 	if err != nil {
 		return err
+	}
+	if entry.Result == protocol.ResultReserved {
+		// Returns are of the post. An open reservation has none at the head of this lookup.
+		var head *ledger.Head
+		if entry, head, err = s.readEnding(c, entry.Key); errors.Is(err, ledger.ErrNotFound) {
+			return c.writeJSON(http.StatusOK, &wire.ReturnedAmount{Height: head.Header.Height})
+		} else if err != nil {
+			return err
+		}
 	}
 	amount, head, err := s.ledger.GetReturnedAmount(entry.Position)
 	if err != nil {
@@ -173,10 +182,18 @@ func (s *Server) proveTransfer(c *call) (*protocol.EntryProof, *wire.Block, erro
 	if err != nil {
 		return nil, nil, err
 	}
+	return s.proveEntry(c, entry.Position, func() (*protocol.EntryProof, error) { return s.ledger.GetEntryProof(entry.Key) })
+}
+
+// entryProver is proveTransfer or proveEnding.
+type entryProver func(*call) (*protocol.EntryProof, *wire.Block, error)
+
+// proveEntry returns the result of readProof, which is for the entry at position, and its block.
+func (s *Server) proveEntry(c *call, position protocol.Position, readProof func() (*protocol.EntryProof, error)) (*protocol.EntryProof, *wire.Block, error) {
 	if err := s.acquireStream(c); err != nil {
 		return nil, nil, err
 	}
-	block, err := s.readBlock(entry.Position.Height)
+	block, err := s.readBlock(position.Height)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -186,12 +203,14 @@ func (s *Server) proveTransfer(c *call) (*protocol.EntryProof, *wire.Block, erro
 			return nil, nil, err
 		}
 	}
-	proof, err := s.ledger.GetEntryProof(entry.Key)
+	proof, err := readProof()
 	return proof, block, err
 }
 
-func (s *Server) getProof(c *call) error {
-	proof, block, err := s.proveTransfer(c)
+func (s *Server) getProof(c *call) error { return c.writeProof(s.proveTransfer) }
+
+func (c *call) writeProof(prove entryProver) error {
+	proof, block, err := prove(c)
 	if err != nil {
 		return err
 	}
@@ -224,6 +243,6 @@ func (s *Server) getAccount(c *call) error {
 func (c *call) convertAccount(account ledger.Account, head *ledger.Head) *wire.Account {
 	return &wire.Account{
 		ID: account.ID, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
-		IsClosed: account.IsClosed, StaleMillis: c.staleMillis,
+		Reserved: account.Reserved, IsClosed: account.IsClosed, StaleMillis: c.staleMillis,
 	}
 }

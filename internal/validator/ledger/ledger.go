@@ -154,7 +154,7 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	}
 	l := &Ledger{
 		genesis: genesis, network: directory.network, limits: limits, directory: directory,
-		executor:  execution.NewExecutor(directory.network, genesis.Parameters, execution.NewHasher(directory.secret)),
+		executor:  execution.NewExecutor(directory.network, genesis, execution.NewHasher(directory.secret)),
 		lifecycle: newLifecycle(directory.writeRebuildMarker),
 	}
 	l.headTracker = &headTracker{closed: l.background.Done(), headChanged: make(chan struct{})}

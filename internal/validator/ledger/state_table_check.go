@@ -61,7 +61,7 @@ func (c *stateChecker) checkStateTable(next *statetable.Key, pause time.Duration
 // compareFirstRows compares the start of page with the index at the head, and removes it from page.
 func (s *stateTableScrub) compareFirstRows(page *statesync.StatePage) error {
 	actualRows, head, err := readExactly(s.heads, func(view *index.View, _ *Head) ([]statetable.Row, error) {
-		return view.ListStateRows(page.Keys, rowsPerListing)
+		return view.ListStateRows(page.Keys, rowsPerListing, nil)
 	})
 	if err != nil {
 		return err

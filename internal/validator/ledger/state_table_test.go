@@ -20,7 +20,7 @@ import (
 
 func (f *fixture) describeStateTable() string {
 	view, _ := f.getView()
-	return fmt.Sprint(require.Value(view.ListStateRows(statetable.AllKeys, math.MaxInt)))
+	return fmt.Sprint(require.Value(view.ListStateRows(statetable.AllKeys, math.MaxInt, nil)))
 }
 
 func (f *fixture) requireStateTable(expected, occasion string) {
@@ -164,7 +164,7 @@ func TestScrubFindsAWrongRowThatALaterBlockHasChanged(t *testing.T) {
 	f := newFixtureOfVersion(t, protocol.Version5, smallLimits)
 	f.commitSyntheticRows(18)
 	f.indexWriter.waitForWrite()
-	rows := require.Value(f.view.ListStateRows(statetable.AllKeys, math.MaxInt))
+	rows := require.Value(f.view.ListStateRows(statetable.AllKeys, math.MaxInt, nil))
 	wrong := rows[len(rows)-1]
 	for _, row := range rows {
 		if row.Value[0] == 18 {

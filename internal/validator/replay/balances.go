@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -15,6 +16,8 @@ type FirmBalance struct {
 	Firm     protocol.FirmID   `json:"firm"`
 	Currency protocol.Currency `json:"currency"`
 	Balance  client.Total      `json:"balance"`
+	// Reserved is the sum of the firm's open reservations.
+	Reserved client.Total `json:"reserved,omitzero"`
 }
 
 // AccountBalance is the balance of one account.
@@ -22,6 +25,7 @@ type AccountBalance struct {
 	ID       protocol.AccountID `json:"id"`
 	Currency protocol.Currency  `json:"currency"`
 	Balance  protocol.Amount    `json:"balance"`
+	Reserved protocol.Amount    `json:"reserved,omitzero"`
 }
 
 func (r *Replayer) recordBalances(rows []execution.Row) {
@@ -32,6 +36,28 @@ func (r *Replayer) recordBalances(rows []execution.Row) {
 			}
 		}
 	}
+}
+
+// sumReservations sets the reserved amounts from the open reservations at the head.
+func (r *Replayer) sumReservations() error {
+	r.reservedAmounts = make(map[protocol.AccountID]protocol.Amount)
+	registry := r.Ledger.Head().Registry
+	for _, firm := range registry.Firms {
+		for page := (&query.ReservationPage{HasMore: true}); page.HasMore; {
+			var err error
+			if page, err = r.Ledger.ListReservations(firm.ID, false, page.Next, query.MaxPageMovements); err != nil {
+				return err
+			}
+			for _, reservation := range page.Reservations {
+				r.reservedAmounts[reservation.Debit] += reservation.Amount
+				// An account can reserve its credit limit without any movement.
+				if _, isChanged := r.balances[reservation.Debit]; !isChanged {
+					r.balances[reservation.Debit] = registry.FindAccountRange(reservation.Debit).Balance
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // visitBalances visits each account that genesis funded or a block changed. A firm can open billions of others.
@@ -47,7 +73,7 @@ func (r *Replayer) visitBalances(visit func(AccountBalance)) {
 		}
 	}
 	for id, balance := range r.balances {
-		visit(AccountBalance{ID: id, Currency: registry.FindAccountRange(id).Currency, Balance: balance})
+		visit(AccountBalance{ID: id, Currency: registry.FindAccountRange(id).Currency, Balance: balance, Reserved: r.reservedAmounts[id]})
 	}
 }
 
@@ -60,17 +86,21 @@ func (r *Replayer) SumBalances() []FirmBalance {
 	totals := make(map[key]FirmBalance)
 	r.visitBalances(func(account AccountBalance) {
 		owner := key{account.ID.Firm(), account.Currency}
-		totals[owner] = FirmBalance{Firm: owner.firm, Currency: owner.currency, Balance: totals[owner].Balance.Add(account.Balance)}
+		total := FirmBalance{Firm: owner.firm, Currency: owner.currency, Balance: totals[owner].Balance.Add(account.Balance), Reserved: totals[owner].Reserved}
+		if account.Reserved > 0 {
+			total.Reserved = total.Reserved.Add(account.Reserved)
+		}
+		totals[owner] = total
 	})
 	return slices.SortedFunc(maps.Values(totals), func(left, right FirmBalance) int {
 		return cmp.Or(cmp.Compare(left.Firm, right.Firm), slices.Compare(left.Currency[:], right.Currency[:]))
 	})
 }
 
-// ListBalances returns the accounts of firm whose balance after the last valid block is not 0, in ascending order.
+// ListBalances returns the accounts of firm whose balance or reserved amount after the last valid block is not 0, in ascending order.
 func (r *Replayer) ListBalances(firm protocol.FirmID) (accounts []AccountBalance) {
 	r.visitBalances(func(account AccountBalance) {
-		if account.ID.Firm() == firm && account.Balance != 0 {
+		if account.ID.Firm() == firm && (account.Balance != 0 || account.Reserved != 0) {
 			accounts = append(accounts, account)
 		}
 	})

@@ -23,6 +23,8 @@ type Replayer struct {
 	frames frameReader
 	// balances has each account that a checked block changed.
 	balances map[protocol.AccountID]protocol.Amount
+	// reservedAmounts are those after the last checked block. Run sets them at its end.
+	reservedAmounts map[protocol.AccountID]protocol.Amount
 }
 
 // Open creates a scratch ledger for the members' copy of genesis in the empty directory. The caller
@@ -48,6 +50,11 @@ func Open(genesis *protocol.Genesis, directory string) (*Replayer, error) {
 // Run checks and executes the export in input, and calls onBlock after each block. An error at a block
 // is a *verify.BlockError. verify.GetCause is empty for an error that does not show invalid data.
 func (r *Replayer) Run(ctx context.Context, input io.Reader, onBlock func(height, lastHeight uint64)) error {
+	err := r.replayExport(ctx, input, onBlock)
+	return cmp.Or(err, r.sumReservations())
+}
+
+func (r *Replayer) replayExport(ctx context.Context, input io.Reader, onBlock func(height, lastHeight uint64)) error {
 	r.frames = frameReader{input: bufio.NewReader(input)}
 	declared, err := r.frames.readPreamble()
 	if err != nil {

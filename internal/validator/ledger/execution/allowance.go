@@ -151,9 +151,9 @@ type allowanceMeter struct {
 	cost        int
 	// isChanged reports that the bucket's counters are stored because the block changes its allowance.
 	isChanged bool
-	// prepaidCount further entries of lastTransaction are covered by its minimum cost.
+	// prepaidCost is what further entries of lastTransaction may use of its minimum cost.
 	lastTransaction *protocol.Transaction
-	prepaidCount    int
+	prepaidCost     int
 }
 
 // obtainAllowanceMeter returns nil if key has no bucket.
@@ -176,15 +176,12 @@ func (x *blockRun) obtainAllowanceMeter(key registry.AllowanceKey) *allowanceMet
 
 // chargeEntry counts an entry that takes a position, so that its transaction costs ComputeAllowanceCost.
 func (m *allowanceMeter) chargeEntry(entry *Entry) {
-	switch {
-	case entry.Transaction != m.lastTransaction:
-		m.lastTransaction, m.prepaidCount = entry.Transaction, int(entry.minAllowanceCost)-1
-		m.cost += int(entry.minAllowanceCost)
-	case m.prepaidCount > 0:
-		m.prepaidCount--
-	default:
-		m.cost++
+	if entry.Transaction != m.lastTransaction {
+		m.lastTransaction, m.prepaidCost = entry.Transaction, int(entry.minAllowanceCost)
+		m.cost += m.prepaidCost
 	}
+	m.cost += max(int(entry.allowanceCost)-m.prepaidCost, 0)
+	m.prepaidCost = max(m.prepaidCost-int(entry.allowanceCost), 0)
 }
 
 // markChangedAllowances makes the block store what each changed allowance has refilled at its previous rate.

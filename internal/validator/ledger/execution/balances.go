@@ -6,10 +6,17 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// balanceWriter holds the balances that a block has changed. It has its own allocation, so that it shares no
+// balanceWriter holds the balances and reservations that a block has changed. It has its own allocation, so that it shares no
 // cache line with the goroutine that claims IDs meanwhile.
 type balanceWriter struct {
-	hasher   Hasher
+	reservationWriter
+	hasher Hasher
+	// height and timestamp are those of the block.
+	height              uint64
+	timestamp           protocol.Time
+	maxFirmReservations uint32
+	// answers are the posts and voids that have ended a reservation.
+	answers  []*entryPlan
 	balances BalanceTable
 	changes  []byte // the input of the state hash
 }
@@ -59,9 +66,14 @@ func (w *balanceWriter) applyMovement(m *movement) {
 		return
 	}
 	balances, addresses := w.findBalances(m)
-	if m.result = m.checkBalances(balances); m.result != protocol.ResultSettled {
-		return
+	m.result = m.checkBalances(balances, w.getReservedAmount(m.accounts[SideDebit], m.reserved))
+	if m.result == protocol.ResultSettled {
+		w.moveAmount(m, balances, addresses)
 	}
+}
+
+// moveAmount changes both balances, given the results of findBalances.
+func (w *balanceWriter) moveAmount(m *movement, balances [2]protocol.Amount, addresses [2]*protocol.Amount) {
 	m.balances = [2]protocol.Amount{balances[SideDebit] - m.amount, balances[SideCredit] + m.amount}
 	for side, address := range addresses {
 		if address != nil {
@@ -82,7 +94,11 @@ func (w *balanceWriter) applyPlans(ranges []planRange) {
 	for _, pending := range ranges {
 		w.balances.WarmSlots(pending.accountHashes)
 		for index := range pending.plans {
-			if plan := &pending.plans[index]; plan.hasPosition {
+			switch plan := &pending.plans[index]; {
+			case !plan.hasPosition:
+			case plan.step != nil:
+				w.applyReservationStep(plan)
+			default:
 				w.applyMovement(&plan.movement)
 			}
 		}

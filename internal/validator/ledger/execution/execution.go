@@ -49,11 +49,14 @@ type Execution struct {
 }
 
 // executionBytesPerEntry is the memory of an entry in an Execution and in its decoded, prepared batch.
-const executionBytesPerEntry = 704
+const executionBytesPerEntry = 736
+
+// bytesPerStateRow is the memory of a row of StateChanges.
+const bytesPerStateRow = 128
 
 // EstimateBytes returns about how much memory e keeps reachable, with its batches and without its parent.
 func (e *Execution) EstimateBytes() int {
-	return e.proposedBytes + e.proposedEntryCount*executionBytesPerEntry
+	return e.proposedBytes + max(e.proposedEntryCount, int(e.EntryCount))*executionBytesPerEntry + e.StateChanges.CountRows()*bytesPerStateRow
 }
 
 func (e *Execution) getChanges() BlockChanges {

@@ -19,14 +19,21 @@ import (
 // Executor prepares batches and executes blocks of one network. It is safe for concurrent use.
 type Executor struct {
 	Hasher
-	network      protocol.Network
-	parameters   protocol.Parameters
-	spareScratch atomic.Pointer[scratch]
+	network     protocol.Network
+	parameters  protocol.Parameters
+	genesisSalt protocol.Hash
+	// These are the constants of package protocol, which tests reduce.
+	firmReservationLimit uint32
+	ledgerEntryLimit     int
+	spareScratch         atomic.Pointer[scratch]
 }
 
 // NewExecutor returns an Executor for states whose tables use hasher.
-func NewExecutor(network protocol.Network, parameters protocol.Parameters, hasher Hasher) *Executor {
-	return &Executor{Hasher: hasher, network: network, parameters: parameters}
+func NewExecutor(network protocol.Network, genesis *protocol.Genesis, hasher Hasher) *Executor {
+	return &Executor{
+		Hasher: hasher, network: network, parameters: genesis.Parameters, genesisSalt: genesis.State.Salt,
+		firmReservationLimit: protocol.MaxFirmReservations, ledgerEntryLimit: protocol.MaxLedgerEntries,
+	}
 }
 
 // blockRun is one execution in progress.
@@ -39,10 +46,11 @@ type blockRun struct {
 	state          State
 	head           *Head
 	proposed       []*Batch
-	batchEnds      []batchEnd // a zero value, and then one for each batch of proposed
+	batchEnds      []batchEnd // the end of the ledger's own entries, and then one for each batch of proposed
 	parentRegistry *registry.Registry
 	rules          *protocol.Rules // of this block
 	ancestors      Overlay         // the uncommitted ones, newest first
+	parentTable    *overlaidTable  // the state table after them
 	work           *workMeter      // nil before the first operation
 	err            error           // the first error of state
 	// allowanceMeters has the transfers' and then the operations' of each firm, or nil for one that is not loaded.
@@ -64,7 +72,7 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
 	}
 	defer e.spareScratch.Store(x.scratch)
-	x.balanceWriter = &balanceWriter{hasher: e.Hasher, changes: x.changeBuffer}
+	x.balanceWriter = &balanceWriter{hasher: e.Hasher, changes: x.changeBuffer, timestamp: timestamp, maxFirmReservations: e.firmReservationLimit}
 	x.movements.writer = x.balanceWriter
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
@@ -129,7 +137,7 @@ func (x *blockRun) attachParent(parent *Execution) error {
 	x.SnapshotHash, x.NextSnapshotHash = registry.SnapshotHash, registry.NextSnapshotHash
 	x.Version, x.rules = registry.Version, registry.Version.Rules()
 	x.RoundIntervalMillis = registry.GetRoundIntervalMillis(x.parameters.GetEpoch(x.Height))
-	x.parentRegistry = registry
+	x.parentRegistry, x.parentTable, x.height = registry, &overlaidTable{stored: x.state, blocks: x.ancestors}, x.Height
 	if x.rules.CommitsCheckpoints {
 		var err error
 		if x.CheckpointHash, err = x.state.GetCheckpointHash(x.Height, registry); err != nil {
@@ -160,12 +168,18 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	if err := x.attachParent(parent); err != nil {
 		return err
 	}
+	releases, err := x.endDueReservations()
+	if err != nil {
+		return err
+	}
+	entryCount := len(releases) + x.proposedEntryCount
+	x.leaves = slices.Grow(x.leaves, entryCount)
 	// Clearing the memory of a large block takes as long as planning it.
 	var allocations sync.WaitGroup
-	allocations.Go(func() { x.Rows = make([]Row, 0, x.proposedEntryCount) })
-	allocations.Go(func() { x.Outcomes = make([]Outcome, 0, x.proposedEntryCount) })
+	allocations.Go(func() { x.Rows = make([]Row, 0, entryCount+x.countAnswers()) })
+	allocations.Go(func() { x.Outcomes = make([]Outcome, 0, entryCount) })
 	allocations.Go(func() {
-		x.Keys = hashtable.New[protocol.TransferKey, uint64](x.proposedEntryCount)
+		x.Keys = hashtable.New[protocol.TransferKey, uint64](entryCount + x.countAnswers())
 		x.Keys.TouchMemory()
 	})
 	allocations.Go(func() {
@@ -177,6 +191,7 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	if err != nil {
 		return err
 	}
+	x.appendReleases(releases)
 	for batchIndex, planned := range batches {
 		x.executeBatch(uint16(batchIndex), planned)
 		x.batchEnds = append(x.batchEnds, batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)})
@@ -186,6 +201,7 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	x.finishStateChanges()
 	x.Balances = x.balances
 	x.fillEntries(batches)
+	x.appendEndingRows()
 	return x.err
 }
 
@@ -199,21 +215,21 @@ func (x *blockRun) executeBatch(batchIndex uint16, planned plannedBatch) {
 	}
 	for entryIndex := range batch.Entries {
 		entry, plan := &batch.Entries[entryIndex], &planned.plans[entryIndex]
-		if !plan.isPlain {
+		if !plan.isPlanned {
 			enqueueUpTo(entryIndex)
 			x.movements.drainQueue()
 			x.executeOtherEntry(batchIndex, entryIndex, planned.states)
 			continue
 		}
 		if x.Registry != x.parentRegistry {
-			*plan = x.planEntry(entry, &planned.states[entryIndex])
+			x.updatePlan(plan, entry, &planned.states[entryIndex])
 		}
 		x.claimPosition(entry, plan, batch.KeyHashes[entryIndex])
 	}
 	enqueueUpTo(len(batch.Entries))
 }
 
-// executeOtherEntry executes an entry that is no plain transfer.
+// executeOtherEntry executes an entry that planEntry leaves out.
 func (x *blockRun) executeOtherEntry(batchIndex uint16, entryIndex int, states []EntryState) {
 	batch := x.proposed[batchIndex]
 	entry, stored := &batch.Entries[entryIndex], &states[entryIndex]
@@ -272,8 +288,8 @@ func (x *blockRun) finishEntry(entry *Entry, rowIndex int, kind rowKind, result 
 	x.Outcomes[row.Index] = Outcome{
 		Key: row.GetKey(), Position: protocol.Position{Height: x.Height, Index: row.Index}, Result: result, ContentHash: entry.ContentHash,
 	}
-	x.leaves[row.Index] = entry.settledLeaf
-	if result != protocol.ResultSettled {
+	x.leaves[row.Index] = entry.acceptedLeaf
+	if result.IsRejection() {
 		x.leaves[row.Index] = entry.hashLeaf(x.network, result)
 	}
 }

@@ -34,6 +34,30 @@ func (s *memoryState) FindStateValue(key statetable.Key) ([]byte, error) {
 	return s.stateRows[key], nil
 }
 
+func (s *memoryState) ListStateRows(keys statetable.Range, limit int, later execution.Overlay) ([]statetable.Row, error) {
+	var stored []statetable.Row
+	for key, value := range s.stateRows {
+		stored = append(stored, statetable.Row{Key: key, Value: value})
+	}
+	inputs := []statetable.Iterator{statetable.NewChanges(stored).IterateRange(keys)}
+	for _, changes := range later.ListStateChanges() {
+		inputs = append(inputs, changes.IterateRange(keys))
+	}
+	return statetable.Merge(inputs...).SkipTombstones().ReadRows(limit)
+}
+
+func (s *memoryState) ReadReservedAmounts(accounts []protocol.AccountID, later execution.Overlay) (amounts []protocol.Amount, _ error) {
+	for _, account := range accounts {
+		key := execution.GetReservedAmountKey(account)
+		value, isChanged := later.FindStateValue(key.Hash(), key)
+		if !isChanged {
+			value = s.stateRows[key]
+		}
+		amounts = append(amounts, execution.DecodeCounter(value))
+	}
+	return amounts, nil
+}
+
 func (s *memoryState) HasKey(_ uint64, key protocol.TransferKey) (bool, error) {
 	return s.keys[key], nil
 }
@@ -42,6 +66,7 @@ func (s *memoryState) ReadEntries(batch *execution.Batch) ([]execution.EntryStat
 	entries := make([]execution.EntryState, len(batch.Entries))
 	for index := range entries {
 		entries[index].IsDuplicate = s.keys[batch.Entries[index].GetKey()]
+		entries[index].Reservation = require.Value(batch.Entries[index].FindAnsweredReservation(s))
 		if transfer := batch.Entries[index].GetTransfer(); transfer != nil {
 			entries[index].Balances = [2]execution.StoredBalance{s.balances[transfer.Debit], s.balances[transfer.Credit]}
 		}
@@ -75,7 +100,7 @@ func newFixtureOfVersion(t testing.TB, version protocol.Version) *fixture {
 func newFixtureOfNetwork(t testing.TB, secrets *devnet.Network) *fixture {
 	genesis := secrets.Genesis
 	f := &fixture{
-		executor: execution.NewExecutor(genesis.Hash(), genesis.Parameters, execution.NewHasher([32]byte{})),
+		executor: execution.NewExecutor(genesis.Hash(), genesis, execution.NewHasher([32]byte{})),
 		state: &memoryState{
 			head:     &execution.Head{Header: genesis.BuildHeader(), Hash: protocol.Hash(genesis.Hash()), Registry: require.Value(registry.NewFromGenesis(genesis))},
 			balances: make(map[protocol.AccountID]execution.StoredBalance), keys: make(map[protocol.TransferKey]bool),

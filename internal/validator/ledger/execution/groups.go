@@ -65,7 +65,7 @@ func (x *blockRun) findFailingLeg(legs []protocol.Transfer, state []EntryState) 
 				}
 			}
 		}
-		if result := planned.checkBalances(balances); result != protocol.ResultSettled {
+		if result := planned.checkBalances(balances, x.readReservedAmount(leg.Debit)); result != protocol.ResultSettled {
 			return index, result
 		}
 		changes = append(changes, registry.Adjustment{Account: leg.Debit, Balance: balances[SideDebit] - leg.Amount},

@@ -26,7 +26,7 @@ func (x *blockRun) executeOperation(transaction *protocol.Transaction) protocol.
 	}
 	effect, result := x.Registry.ApplyOperation(registry.Environment{
 		Network: x.network, NetworkName: x.parameters.NetworkName, Epoch: x.parameters.GetEpoch(x.Height), Signer: transaction.Firm,
-		ReadBalance: x.readBalance, IsKeyRetired: x.isKeyRetired,
+		ReadBalance: x.readBalance, ReadReservedAmount: x.readReservedAmount, IsKeyRetired: x.isKeyRetired,
 	}, transaction.Operation.Kind, proposal)
 	if result != protocol.ResultSettled {
 		return result

@@ -9,17 +9,20 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Plain transfers execute in four steps: planEntry, claimPosition, applyPlans and fillEntries. The first and the last use all
-// cores. The other two are serial, and overlap. See journal/ledger-throughput.md.
+// Plain transfers, reservations, posts and voids execute in four steps: planEntry, claimPosition, applyPlans and fillEntries. The
+// first and the last use all cores. The other two are serial, and overlap. See journal/ledger-throughput.md.
 
 // entryPlan is the state of an entry between those steps.
 type entryPlan struct {
 	movement
 	key protocol.TransferKey
-	// The other fields are valid only with isPlain. isCandidate excludes a transfer that is expired, is not authorized,
+	// The other fields are valid only with isPlanned. isCandidate excludes a transfer that is expired, is not authorized,
 	// or has a position in an earlier block.
-	isPlain, isCandidate, hasPosition bool
-	rowIndex, position                uint32
+	isPlanned, isCandidate, hasPosition bool
+	// hasCurrency reports that a post or void has the currency of its debit account.
+	hasCurrency        bool
+	step               *reservationStep // nil for a plain transfer
+	rowIndex, position uint32
 }
 
 // scratch is the memory that an execution needs only while it runs.
@@ -64,10 +67,16 @@ func (x *blockRun) planBatches() ([]plannedBatch, error) {
 			if err != nil {
 				return err
 			}
-			planned.states = slices.Concat(x.ancestors, later).applyTo(batch, stored)
+			later = slices.Concat(x.ancestors, later)
+			planned.states = later.applyTo(batch, stored)
 			batch.warmTransfers()
 			for entryIndex := range batch.Entries {
 				planned.plans[entryIndex] = x.planEntry(&batch.Entries[entryIndex], &planned.states[entryIndex])
+			}
+			if x.rules.AllowsReservations {
+				if err := x.readReservationState(batch, planned, later); err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -78,15 +87,25 @@ func (x *blockRun) planBatches() ([]plannedBatch, error) {
 func (x *blockRun) planEntry(entry *Entry, stored *EntryState) entryPlan {
 	transfer := entry.GetTransfer()
 	switch {
-	case transfer == nil || transfer.Kind != protocol.TransferPlain:
+	case transfer == nil || transfer.Kind != protocol.TransferPlain && !transfer.Kind.NeedsReservations():
 		return entryPlan{}
 	case stored.IsDuplicate || !entry.isEligible(x.Registry, x.Timestamp):
-		return entryPlan{isPlain: true, key: entry.GetKey()}
+		return entryPlan{isPlanned: true, key: entry.GetKey()}
 	}
-	return entryPlan{isPlain: true, isCandidate: true, key: entry.GetKey(), movement: x.planMovement(transfer, stored)}
+	return entryPlan{
+		isPlanned: true, isCandidate: true, key: entry.GetKey(), movement: x.planMovement(transfer, stored),
+		hasCurrency: transfer.Kind.IsAnswer() && x.hasAccountCurrency(transfer),
+	}
 }
 
-// claimPosition gives a plain transfer its position, and reserves its row, outcome and leaf. It depends on no account's balance.
+// updatePlan repeats planEntry after a change of the registry, and keeps what readReservationState has added.
+func (x *blockRun) updatePlan(plan *entryPlan, entry *Entry, stored *EntryState) {
+	step, reserved := plan.step, plan.reserved
+	*plan = x.planEntry(entry, stored)
+	plan.step, plan.reserved = step, reserved
+}
+
+// claimPosition gives a planned transfer its position, and reserves its row, outcome and leaf. It depends on no account's balance.
 func (x *blockRun) claimPosition(entry *Entry, plan *entryPlan, keyHash uint64) {
 	meter := x.obtainAllowanceMeter(registry.AllowanceKey{Firm: plan.key.Firm})
 	if !plan.isCandidate || (meter != nil && meter.isExhausted) || !x.claimKey(keyHash, plan.key) {
@@ -142,7 +161,11 @@ func (x *blockRun) fillEntries(batches []plannedBatch) {
 					entry, row := &x.proposed[batchIndex].Entries[index], &x.Rows[plan.rowIndex]
 					*row = newEntryRow(uint16(batchIndex), entry, plan.key, plan.position)
 					plan.fillRow(row)
-					x.finishEntry(entry, int(plan.rowIndex), KindTransfer, plan.result)
+					kind := KindTransfer
+					if plan.step != nil {
+						kind = plan.step.fillReservationRow(row, plan.result)
+					}
+					x.finishEntry(entry, int(plan.rowIndex), kind, plan.result)
 				}
 			}
 		}

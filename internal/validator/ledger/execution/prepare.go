@@ -23,25 +23,28 @@ type Batch struct {
 	Entries []Entry
 	// KeyHashes is by entry, and AccountHashes has both sides of each entry, with 0 for an operation.
 	KeyHashes, AccountHashes []uint64
-	Prefetch                 atomic.Pointer[Prefetch]
+	// answerCount is the number of its posts and voids.
+	answerCount int
+	Prefetch    atomic.Pointer[Prefetch]
 }
 
 // Entry is a transfer or an operation of a Batch.
 type Entry struct {
 	Transaction *protocol.Transaction
 	Index       int32 // in the transaction
-	// minAllowanceCost is that of the transaction. The copy saves execution a cache miss.
-	minAllowanceCost int32
-	Content          ContentRange // relative to the batch's encoding
-	ContentHash      protocol.Hash
-	settledLeaf      protocol.Hash
-	extension        *preparedExtension // nil for a plain transfer and for an operation
+	// minAllowanceCost is that of the transaction, and allowanceCost that of the entry. The copies save execution a cache miss.
+	minAllowanceCost, allowanceCost int16
+	Content                         ContentRange // relative to the batch's encoding
+	ContentHash                     protocol.Hash
+	acceptedLeaf                    protocol.Hash      // for any result but a rejection
+	extension                       *preparedExtension // nil for a plain transfer and for an operation
 }
 
 // preparedExtension has the checks of a transfer that is not plain.
 type preparedExtension struct {
 	original          *preparedOriginal // of a return
 	hasValidApprovals bool              // of the first leg of a group
+	hashLock          *protocol.Hash    // that the preimage of a post opens
 }
 
 func (e *Executor) prepareExtension(entry *Entry, findBlockHash BlockHashFinder) *preparedExtension {
@@ -51,7 +54,21 @@ func (e *Executor) prepareExtension(entry *Entry, findBlockHash BlockHashFinder)
 	} else if kind == protocol.TransferLeg && entry.Index == 0 {
 		extension.hasValidApprovals = signature.VerifyApprovals(e.network, entry.Transaction)
 	}
+	if preimage := entry.GetTransfer().Preimage; preimage != nil {
+		extension.hashLock = new(protocol.ComputeHashLock(*preimage))
+	}
 	return extension
+}
+
+// getAcceptedResult returns the entry's result unless it is rejected.
+func (e *Entry) getAcceptedResult() protocol.Result {
+	switch transfer := e.GetTransfer(); {
+	case transfer != nil && transfer.Kind == protocol.TransferReservation:
+		return protocol.ResultReserved
+	case transfer != nil && transfer.Kind == protocol.TransferVoid:
+		return protocol.ResultVoided
+	}
+	return protocol.ResultSettled
 }
 
 // isLeg reports whether the entry takes a position only together with the other entries of its transaction.
@@ -95,6 +112,7 @@ func ListEntries(network protocol.Network, batch *protocol.Batch) []Entry {
 	}
 	entries := make([]Entry, 0, entryCount)
 	transactionEnd := batchPrefixBytes
+	var buffer []byte
 	for transactionIndex := range batch.Transactions {
 		transaction := &batch.Transactions[transactionIndex]
 		transactionEnd += len(transaction.Encoded)
@@ -112,7 +130,8 @@ func ListEntries(network protocol.Network, batch *protocol.Batch) []Entry {
 			case transfer.Kind == protocol.TransferPlain:
 				entry.Content.Length = uint16(TransferFixedBytes + len(transfer.Reference))
 			default:
-				entry.Content.Length = uint16(len(codec.Encode((*protocol.ExtendedTransfer)(transfer))))
+				buffer = codec.Append(buffer[:0], (*protocol.ExtendedTransfer)(transfer))
+				entry.Content.Length = uint16(len(buffer))
 			}
 			offset -= int(entry.Content.Length)
 			entry.Content.Address = store.Address(offset)
@@ -140,14 +159,17 @@ func (e *Executor) PrepareBatch(batch *protocol.Batch, findBlockHash BlockHashFi
 	for index := range prepared.Entries {
 		entry := &prepared.Entries[index]
 		entry.Content.Checksum = store.ComputeChecksum(batch.Encoded[entry.Content.Address:][:entry.Content.Length])
-		entry.minAllowanceCost = int32(entry.Transaction.ComputeAllowanceCost(1))
-		entry.settledLeaf = entry.hashLeaf(e.network, protocol.ResultSettled)
+		entry.minAllowanceCost, entry.allowanceCost = int16(entry.Transaction.ComputeAllowanceCost(1)), int16(entry.Transaction.GetKind().GetAllowanceCost())
+		entry.acceptedLeaf = entry.hashLeaf(e.network, entry.getAcceptedResult())
 		prepared.KeyHashes[index] = e.HashTransferKey(entry.GetKey())
 		if transfer := entry.GetTransfer(); transfer != nil {
 			prepared.AccountHashes[2*index+SideDebit] = e.HashAccount(transfer.Debit)
 			prepared.AccountHashes[2*index+SideCredit] = e.HashAccount(transfer.Credit)
 			if transfer.Kind != protocol.TransferPlain {
 				entry.extension = e.prepareExtension(entry, findBlockHash)
+			}
+			if transfer.Kind.IsAnswer() {
+				prepared.answerCount++
 			}
 		}
 	}

@@ -25,9 +25,15 @@ const (
 	kindFunding
 	// The rows of the keys that a settled operation retired also follow its own.
 	kindRetiredKey
-	kindExtendedTransfer // a return or a leg
+	kindExtendedTransfer // a return, a leg, or a rejected reservation, post or void
 	// A settled transfer of a settlement agent is followed by a row of kindDefunding or kindFunding with its content.
 	kindAgentTransfer
+	// A reservation, post or void has its own kind only if it was not rejected.
+	KindReservation
+	kindAnswer // a post or void, whose key is of the firm on the credit side
+	// A release has the result of GetEndingKey as its key. For an answer, one of the block's last rows has that.
+	KindRelease
+	KindEnding
 )
 
 // ContentRange locates the encoding of a transfer or operation, so that it is read without its batch.
@@ -68,11 +74,13 @@ func (r *EntryRow) GetAdjustment() (protocol.AccountID, protocol.Amount) {
 
 // IsEntry reports whether the row has a position of its own.
 func (r *EntryRow) IsEntry() bool {
-	return r.IsPayment() || r.Kind == KindOperation || r.Kind == kindAgentTransfer
+	return r.IsPayment() || r.Kind == KindOperation || r.Kind == kindAgentTransfer || r.Kind == KindRelease
 }
 
-// IsPayment reports whether the row is of a transfer between two accounts.
-func (r *EntryRow) IsPayment() bool { return r.Kind == KindTransfer || r.Kind == kindExtendedTransfer }
+// IsPayment reports whether the row is of a signed transfer between two accounts.
+func (r *EntryRow) IsPayment() bool {
+	return r.Kind == KindTransfer || r.Kind == kindExtendedTransfer || r.Kind == KindReservation || r.Kind == kindAnswer
+}
 
 // HasMovement reports whether the row changed the balance of its account on side.
 func (r *EntryRow) HasMovement(side int) bool {
@@ -81,7 +89,19 @@ func (r *EntryRow) HasMovement(side int) bool {
 
 // GetKey returns the key of a row for which HasKey holds.
 func (r *EntryRow) GetKey() protocol.TransferKey {
-	return protocol.TransferKey{Firm: r.Firms[SideDebit], ID: r.ID}
+	key := protocol.TransferKey{Firm: r.GetOwner(), ID: r.ID}
+	if r.Kind == KindRelease {
+		return GetEndingKey(key)
+	}
+	return key
+}
+
+// GetOwner returns the firm to which the ID of the row belongs. That of a release is its reservation's.
+func (r *EntryRow) GetOwner() protocol.FirmID {
+	if r.Kind == kindAnswer {
+		return r.Firms[SideCredit]
+	}
+	return r.Firms[SideDebit]
 }
 
 // GetPosition returns that of the row's entry.
@@ -126,6 +146,13 @@ func (r *Row) CodePortable(c *codec.Coder) {
 	if r.Kind == KindOperation {
 		c.Bool(&r.IsProposal)
 	}
+	if r.IsPendingEvent() {
+		codec.Uint16(c, &r.Firms[SideCredit])
+	}
+	if r.Kind == KindRelease || r.Kind == KindEnding {
+		codec.Uint64(c, &r.Balances[0])
+		codec.Uint64(c, &r.Balances[1])
+	}
 	offset := uint32(r.Content.Address)
 	codec.Uint16(c, &r.BatchIndex)
 	codec.Uint32(c, &offset)
@@ -147,7 +174,9 @@ func (r *Row) CodePortable(c *codec.Coder) {
 }
 
 // HasKey reports whether the ID index finds the row.
-func (r *EntryRow) HasKey() bool { return r.IsEntry() || r.Kind == kindRetiredKey }
+func (r *EntryRow) HasKey() bool {
+	return r.IsEntry() || r.Kind == kindRetiredKey || r.Kind == KindEnding
+}
 
 // Row is an entry row whose address is still relative to the payload of its batch.
 type Row struct {
@@ -157,9 +186,9 @@ type Row struct {
 	Accounts   [2]protocol.AccountID // by side
 }
 
-// IsRejectedTransfer reports whether the row is of a transfer that did not settle.
+// IsRejectedTransfer reports whether the row is of a rejected transfer.
 func (r *EntryRow) IsRejectedTransfer() bool {
-	return r.Result != protocol.ResultSettled && r.Kind != KindOperation
+	return r.Result.IsRejection() && r.Kind != KindOperation
 }
 
 // GetTransferMessage returns transfer in the encoding of the row's content.

@@ -27,7 +27,7 @@ func (x *blockRun) executeAgentTransfer(entry *Entry, stored *EntryState, entryR
 	switch {
 	case transfer.Amount > min(agent.MaxAmount, agent.DailyLimit-dailyTotal):
 		return protocol.ResultAgentLimitExceeded
-	case side == SideDebit && !registry.CanDebit(balance, transfer.Amount, 0):
+	case side == SideDebit && !registry.CanDebit(balance-x.readReservedAmount(account), transfer.Amount, 0):
 		return protocol.ResultInsufficientFunds
 	case side == SideCredit && !registry.CanCredit(balance, transfer.Amount):
 		return protocol.ResultBalanceOverflow
@@ -63,7 +63,9 @@ type movement struct {
 	// balances are those after the parent block. applyMovement replaces them by those after a settled transfer.
 	balances            [2]protocol.Amount
 	amount, creditLimit protocol.Amount
-	result              protocol.Result
+	// reserved is the debit account's reserved amount after the parent block, or a later one.
+	reserved protocol.Amount
+	result   protocol.Result
 }
 
 // planMovement makes the checks that need no balance. It changes nothing.
@@ -79,9 +81,9 @@ func (x *blockRun) planMovement(transfer *protocol.Transfer, stored *EntryState)
 	}
 }
 
-// checkBalances checks the balances, by side, that the movement finds.
-func (m *movement) checkBalances(balances [2]protocol.Amount) protocol.Result {
-	if !registry.CanDebit(balances[SideDebit], m.amount, m.creditLimit) {
+// checkBalances checks the balances, by side, and the reserved amount that the movement finds.
+func (m *movement) checkBalances(balances [2]protocol.Amount, reserved protocol.Amount) protocol.Result {
+	if !registry.CanDebit(balances[SideDebit]-reserved, m.amount, m.creditLimit) {
 		return protocol.ResultInsufficientFunds
 	}
 	if !registry.CanCredit(balances[SideCredit], m.amount) {
@@ -98,6 +100,7 @@ func (m *movement) fillRow(row *Row) {
 
 func (x *blockRun) executeTransfer(transfer *protocol.Transfer, stored *EntryState, row *Row) protocol.Result {
 	planned := x.planMovement(transfer, stored)
+	planned.reserved = x.readReservedAmount(transfer.Debit)
 	x.applyMovement(&planned)
 	planned.fillRow(row)
 	return planned.result

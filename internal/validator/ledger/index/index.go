@@ -81,7 +81,10 @@ type Index struct {
 	balances, postings *sortedruns.Index
 	stateRuns          *statetable.Runs
 	balanceCache       balanceCache
-	closers            []io.Closer
+	reservedAmounts    reservedAmountCache
+	// reservedAmountCapacity is maxCachedReservedAmounts, which tests reduce.
+	reservedAmountCapacity int
+	closers                []io.Closer
 
 	// The runs hold every block up to flushedHeight, and none above flushingHeight.
 	flushedHeight, flushingHeight atomic.Uint64
@@ -95,7 +98,10 @@ type Index struct {
 // Open opens files, which are those at height, and returns the view of that height. The blocks up to floorHeight may lack
 // their entry rows, batch rows and postings.
 func Open(config Config, height, floorHeight uint64, files Files) (*Index, *View, error) {
-	x := &Index{Config: config, idMerges: make(chan struct{}, 1), sortedRunMerges: make(chan struct{}, 1), stateMerges: make(chan struct{}, 1)}
+	x := &Index{
+		Config: config, reservedAmountCapacity: maxCachedReservedAmounts,
+		idMerges: make(chan struct{}, 1), sortedRunMerges: make(chan struct{}, 1), stateMerges: make(chan struct{}, 1),
+	}
 	if err := x.openFiles(height, floorHeight, files); err != nil {
 		x.Close()
 		return nil, nil, err
@@ -150,6 +156,9 @@ func (x *Index) openFiles(height, floorHeight uint64, files Files) (err error) {
 		return err
 	}
 	x.closers = append(x.closers, x.stateRuns)
+	if err := x.loadReservedAmounts(); err != nil {
+		return err
+	}
 	return x.checkLastRows(height, floorHeight, files)
 }
 

@@ -17,6 +17,7 @@ const (
 	rejectionFirm = math.MaxUint16 - 1
 	// ProposalList is the key of the settled governance operations.
 	ProposalList protocol.AccountID = (math.MaxUint16 - 2) << 48
+	pendingFirm                     = math.MaxUint16 - 3
 	// FeedChunkRows is the granularity of feeds. A firm has one posting, of its last movement, for each chunk of a block
 	// in which it has any. That costs a small fraction of a posting for each transfer.
 	FeedChunkRows = 512
@@ -30,6 +31,11 @@ func GetFeedKey(firm protocol.FirmID) protocol.AccountID {
 // GetRejectionList returns the key of a firm's rejected transfers.
 func GetRejectionList(firm protocol.FirmID) protocol.AccountID {
 	return protocol.NewAccountID(rejectionFirm, uint64(firm))
+}
+
+// GetPendingList returns the key of the entries that started or ended a pending transfer from or to firm.
+func GetPendingList(firm protocol.FirmID) protocol.AccountID {
+	return protocol.NewAccountID(pendingFirm, uint64(firm))
 }
 
 // Postings are those of one block, each kind in cursor order.
@@ -51,10 +57,13 @@ func BuildPostings(rows []execution.Row, firstRow uint64) Postings {
 			postings.Accounts = append(postings.Accounts, sortedruns.Record{Key: uint64(list), Value: uint64(NewCursor(rowNumber, execution.SideDebit))})
 		}
 		for side, firm := range row.Firms {
+			cursor := uint64(NewCursor(rowNumber, side))
+			if row.IsPendingEvent() && (side == execution.SideDebit || firm != row.Firms[execution.SideDebit]) {
+				postings.Accounts = append(postings.Accounts, sortedruns.Record{Key: uint64(GetPendingList(firm)), Value: cursor})
+			}
 			if !row.HasMovement(side) {
 				continue
 			}
-			cursor := uint64(NewCursor(rowNumber, side))
 			postings.Accounts = append(postings.Accounts, sortedruns.Record{Key: uint64(row.Accounts[side]), Value: cursor})
 			if feedEnds[firm] <= chunkStart {
 				postings.Feeds = append(postings.Feeds, sortedruns.Record{Key: uint64(GetFeedKey(firm))})

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
@@ -19,26 +20,35 @@ func (v *View) FindStateValue(key statetable.Key) ([]byte, error) {
 	return value, v.index.checkError(err)
 }
 
-// ListStateRows returns the first limit rows of the state table in keys.
-func (v *View) ListStateRows(keys statetable.Range, limit int) ([]statetable.Row, error) {
-	rows, err := v.index.stateRuns.ListRows(keys, limit, v.overlay[:len(v.listUnflushedLayers())].ListStateChanges())
+// ListStateRows is that of execution.StateTable.
+func (v *View) ListStateRows(keys statetable.Range, limit int, later execution.Overlay) ([]statetable.Row, error) {
+	rows, err := v.index.stateRuns.ListRows(keys, limit, slices.Concat(later, v.overlay[:len(v.listUnflushedLayers())]).ListStateChanges())
 	return rows, v.index.checkError(err)
 }
 
 func (x *Index) flushStateChanges(blocks execution.Overlay) error {
-	var inputs []statetable.Iterator
-	for _, changes := range blocks.ListStateChanges() {
-		inputs = append(inputs, changes.IterateRange(statetable.AllKeys))
+	iterateRange := func(keys statetable.Range) statetable.Iterator {
+		var inputs []statetable.Iterator
+		for _, changes := range blocks.ListStateChanges() {
+			inputs = append(inputs, changes.IterateRange(keys))
+		}
+		return statetable.Merge(inputs...)
 	}
-	return x.stateRuns.Add(statetable.Merge(inputs...))
+	reservedAmounts, _ := iterateRange(execution.ReservedAmountKeys).ReadRows(math.MaxInt) // Rows in memory give no error.
+	x.reservedAmounts.addRows(reservedAmounts, x.reservedAmountCapacity)
+	return x.stateRuns.Add(iterateRange(statetable.AllKeys))
 }
 
 // ClearStateTable deletes every row. It has the conditions of AddBalances.
-func (x *Index) ClearStateTable() error { return x.stateRuns.Clear() }
+func (x *Index) ClearStateTable() error {
+	x.reservedAmounts.clearAmounts()
+	return x.stateRuns.Clear()
+}
 
 // AddStateRows stores ascending rows. It has the conditions of AddBalances.
 func (x *Index) AddStateRows(rows []statetable.Row) error {
 	defer x.requestMerges()
+	x.reservedAmounts.addRows(rows, x.reservedAmountCapacity)
 	return x.stateRuns.Add(statetable.IterateSlice(rows))
 }
 

@@ -141,6 +141,9 @@ func (v *View) ReadEntries(batch *execution.Batch) ([]execution.EntryState, exec
 	entries := make([]execution.EntryState, len(keys))
 	for index := range entries {
 		entries[index] = execution.EntryState{Balances: [2]execution.StoredBalance(balances[2*index:]), IsDuplicate: rows[index] != idindex.NoRow}
+		if entries[index].Reservation, err = batch.Entries[index].FindAnsweredReservation(v); err != nil {
+			return nil, nil, err
+		}
 	}
 	batch.Prefetch.Store(&execution.Prefetch{Height: v.Height, Entries: entries})
 	return entries, nil, nil

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,14 +21,17 @@ func (q *Reader) GetAccount(id protocol.AccountID) (account Account, head *execu
 				return Account{}, ErrNotFound
 			}
 			stored, err := r.FindBalance(id)
-			if isExact = r.IsExact(); err != nil || !isExact {
-				return Account{}, err
+			reserved, reservedErr := r.ReadReservedAmounts([]protocol.AccountID{id}, nil)
+			if isExact = r.IsExact(); err != nil || reservedErr != nil || !isExact {
+				return Account{}, cmp.Or(err, reservedErr)
 			}
 			balance := stored.Resolve(accounts)
 			if err := r.verifyBalance(id, balance, accounts.Balance); err != nil {
 				return Account{}, err
 			}
-			return describeAccount(head.Registry, id, accounts, balance), nil
+			described := describeAccount(head.Registry, id, accounts, balance)
+			described.Reserved = reserved[0]
+			return described, nil
 		})
 	}
 	return account, head, err

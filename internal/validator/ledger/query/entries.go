@@ -14,11 +14,19 @@ import (
 )
 
 func (r *historyReader) findEntryRow(key protocol.TransferKey) (_ *execution.EntryRow, rowNumber uint64, _ error) {
+	if key.Firm >= protocol.MaxFirms {
+		return nil, 0, ErrNotFound
+	}
+	return r.findKeyRow(key)
+}
+
+// findKeyRow also finds the keys of impossible firms, which are no entry's ID.
+func (r *historyReader) findKeyRow(key protocol.TransferKey) (_ *execution.EntryRow, rowNumber uint64, _ error) {
 	rowNumber, exists, err := r.FindRow(key)
 	if err != nil {
 		return nil, 0, err
 	}
-	if !exists || key.Firm == execution.RetiredKeyFirm {
+	if !exists {
 		return nil, 0, ErrNotFound
 	}
 	row, err := r.readRow(rowNumber)
@@ -41,6 +49,10 @@ func (r *historyReader) readContent(row *execution.EntryRow, content codec.Messa
 
 // readTransfer decodes the transfer of row, of any kind, into transfer.
 func (r *historyReader) readTransfer(row *execution.EntryRow, transfer *protocol.Transfer) error {
+	if row.Kind == execution.KindRelease {
+		*transfer = row.GetRelease(r.head.Registry)
+		return nil
+	}
 	return r.readContent(row, row.GetTransferMessage(transfer))
 }
 
@@ -88,7 +100,7 @@ func (q *Reader) FindEntries(keys []protocol.TransferKey) ([]bool, error) {
 	rows, err := view.FindRows(keys, hashes)
 	if err == nil {
 		for index, rowNumber := range rows {
-			results[index] = rowNumber < view.RowCount && keys[index].Firm != execution.RetiredKeyFirm
+			results[index] = rowNumber < view.RowCount && keys[index].Firm < protocol.MaxFirms
 		}
 	}
 	return results, err
@@ -96,7 +108,7 @@ func (q *Reader) FindEntries(keys []protocol.TransferKey) ([]bool, error) {
 
 func (r *historyReader) readEntry(row *execution.EntryRow) (entry *Entry, err error) {
 	entry = &Entry{Outcome: execution.Outcome{Key: row.GetKey(), Position: row.GetPosition(), Result: row.Result}}
-	transaction := protocol.Transaction{Firm: entry.Key.Firm}
+	transaction := protocol.Transaction{Firm: row.GetOwner()}
 	if row.Kind == execution.KindOperation {
 		transaction.Operation = new(protocol.Operation)
 		entry.Operation, err = transaction.Operation, r.readContent(row, transaction.Operation)
@@ -171,9 +183,9 @@ func (q *Reader) ReadDecoyEntry(key protocol.TransferKey) error {
 	return err
 }
 
-// FindEntryKey returns the key of the entry at position. It reads all rows of that block.
-func (q *Reader) FindEntryKey(position protocol.Position) (protocol.TransferKey, error) {
-	return readHistory(q, func(r *historyReader) (protocol.TransferKey, error) {
+// GetEntryAt returns the entry at position. It reads all rows of that block.
+func (q *Reader) GetEntryAt(position protocol.Position) (*Entry, error) {
+	key, err := readHistory(q, func(r *historyReader) (protocol.TransferKey, error) {
 		rows, err := r.readBlockEntries(position.Height)
 		if err == nil && int(position.Index) >= len(rows) {
 			err = ErrNotFound
@@ -182,6 +194,16 @@ func (q *Reader) FindEntryKey(position protocol.Position) (protocol.TransferKey,
 			return protocol.TransferKey{}, err
 		}
 		return rows[position.Index].GetKey(), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return readHistory(q, func(r *historyReader) (*Entry, error) {
+		row, rowNumber, err := r.findKeyRow(key)
+		if err != nil {
+			return nil, err
+		}
+		return r.readVerifiedEntry(key, rowNumber, row)
 	})
 }
 

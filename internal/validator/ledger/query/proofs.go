@@ -63,16 +63,18 @@ func (q *Reader) HasCachedProofs(height uint64) bool { return q.entryTrees.find(
 // GetEntryProof returns the proof of a transfer against the header of its block. It reads the whole
 // block, unless its tree is cached. An operation has no proof, and gives ErrNotFound.
 func (q *Reader) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
-	return readHistory(q, func(r *historyReader) (*protocol.EntryProof, error) { return r.buildEntryProof(key) })
+	return readHistory(q, func(r *historyReader) (*protocol.EntryProof, error) {
+		row, _, err := r.findEntryRow(key)
+		if err != nil {
+			return nil, err
+		}
+		return r.buildEntryProof(row)
+	})
 }
 
-func (r *historyReader) buildEntryProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
-	target, _, err := r.findEntryRow(key)
-	if err != nil {
-		return nil, err
-	}
+func (r *historyReader) buildEntryProof(target *execution.EntryRow) (_ *protocol.EntryProof, err error) {
 	if target.Kind == execution.KindOperation {
-		return nil, fmt.Errorf("%w: ID %s is an operation, not a transfer", ErrNotFound, key.ID)
+		return nil, fmt.Errorf("%w: ID %s is an operation, not a transfer", ErrNotFound, target.ID)
 	}
 	tree := r.reader.entryTrees.find(target.Height)
 	if tree == nil {
@@ -82,7 +84,7 @@ func (r *historyReader) buildEntryProof(key protocol.TransferKey) (*protocol.Ent
 		r.reader.entryTrees.add(tree)
 	}
 	proof := &protocol.EntryProof{
-		Firm: key.Firm, Position: target.GetPosition(), Result: target.Result,
+		Firm: target.GetOwner(), Position: target.GetPosition(), Result: target.Result,
 		Salt: tree.salts[target.Index], Path: tree.merkle.GetPath(int(target.Index)),
 	}
 	if err := r.readTransfer(target, &proof.Transfer); err != nil {
@@ -126,6 +128,10 @@ func (r *historyReader) buildEntryTree(height uint64) (*entryTree, error) {
 		return nil, err
 	}
 	salts, leaves := make([]protocol.Hash, 0, len(rows)), make([]protocol.Hash, 0, len(rows))
+	for index := 0; index < len(rows) && rows[index].Kind == execution.KindRelease; index++ {
+		salt, _, leaf := rows[index].HashRelease(r.config.Network, r.config.Genesis.State.Salt, r.head.Registry, height)
+		salts, leaves = append(salts, salt), append(leaves, leaf)
+	}
 	for batchIndex, address := range record.BatchAddresses {
 		batch, err := r.parseBatch(height, record, batchIndex)
 		if err != nil {

@@ -13,6 +13,8 @@ type Account struct {
 	Balance     protocol.Amount
 	CreditLimit protocol.Amount
 	IsClosed    bool
+	// Reserved is the sum of the open reservations that debit the account. ListAccounts leaves it 0.
+	Reserved protocol.Amount
 }
 
 // Entry is a certified transfer or operation. Exactly one of Transfer and Operation is set.
@@ -21,6 +23,14 @@ type Entry struct {
 	Timestamp protocol.Time // of its block
 	Transfer  *protocol.Transfer
 	Operation *protocol.Operation
+}
+
+// GetOwner returns the firm to which the entry's ID belongs. That is the firm of Key, except for a release.
+func (e *Entry) GetOwner() protocol.FirmID {
+	if e.Transfer != nil && e.Transfer.Kind == protocol.TransferRelease {
+		return e.Transfer.GetOwner()
+	}
+	return e.Key.Firm
 }
 
 // Cursor orders movements. It is the same on every validator, and is not consecutive.
@@ -36,7 +46,7 @@ type Movement struct {
 	Currency  protocol.Currency
 	Amount    protocol.Amount // negative for a debit
 	Balance   protocol.Amount // of Account, after this movement
-	// Transfer is nil for funding and defunding. Its ID belongs to the firm of Transfer.Debit.
+	// Transfer is nil for funding and defunding. Its ID belongs to Transfer.GetOwner().
 	Transfer *protocol.Transfer
 	// AgentTransfer is the funding or defunding of a settlement agent. Its ID belongs to AgentFirm.
 	AgentTransfer *protocol.Transfer

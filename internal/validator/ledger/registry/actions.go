@@ -192,7 +192,7 @@ func (d *draft) adjustBalance(action *protocol.Action) protocol.Result {
 	}
 	amount := action.Amount
 	if action.Type == protocol.ActionDefund {
-		if !CanDebit(balance, amount, 0) {
+		if !CanDebit(balance-d.ReadReservedAmount(action.Account), amount, 0) {
 			return protocol.ResultInsufficientFunds
 		}
 		amount = -amount

@@ -8,7 +8,7 @@ import (
 
 // SupportsTransaction reports whether the protocol version of the following block has the transaction's kind.
 func (r *Registry) SupportsTransaction(transaction *protocol.Transaction) bool {
-	return transaction.GetKind() == protocol.TransferPlain || r.Version.Rules().AllowsExtendedTransfers
+	return transaction.IsSupportedBy(r.Version.Rules())
 }
 
 // IsAuthorized reports whether the following block accepts the transaction's kind from the keys that it names. It

@@ -46,7 +46,7 @@ func (d *draft) closeAccounts(action *protocol.Action) protocol.Result {
 		if accounts == nil {
 			return protocol.ResultUnknownAccount
 		}
-		if d.ReadBalance(action.Account+offset, accounts) != 0 {
+		if d.ReadBalance(action.Account+offset, accounts) != 0 || d.ReadReservedAmount(action.Account+offset) != 0 {
 			return protocol.ResultAccountNotEmpty
 		}
 	}

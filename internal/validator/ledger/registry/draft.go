@@ -21,6 +21,8 @@ type Environment struct {
 	Epoch       uint64 // of the block
 	Signer      protocol.FirmID
 	ReadBalance func(protocol.AccountID, *protocol.AccountRange) protocol.Amount
+	// ReadReservedAmount returns the sum of the open reservations that debit an account.
+	ReadReservedAmount func(protocol.AccountID) protocol.Amount
 	// IsKeyRetired reports whether an earlier operation retired an encoded public key.
 	IsKeyRetired func([]byte) bool
 }

@@ -28,6 +28,7 @@ type Changes struct {
 // NewChanges returns the sorted changes that set rows.
 func NewChanges(rows []Row) *Changes {
 	c := new(Changes)
+	c.Grow(len(rows))
 	for _, row := range rows {
 		c.SetRow(row)
 	}
@@ -48,10 +49,22 @@ func (c *Changes) SetRow(row Row) {
 	if len(row.Value) > MaxValueBytes {
 		panic("the value of row " + row.Key.String() + " exceeds MaxValueBytes")
 	}
-	if c.CountRows() == 0 {
-		c.table = hashtable.New[Key, []byte](0)
+	if cap(c.table.Entries) == 0 {
+		c.Grow(1)
 	}
 	c.table.SetValue(row.Key.Hash(), row.Key, row.Value)
+}
+
+// Grow makes room for rowCount more rows.
+func (c *Changes) Grow(rowCount int) {
+	if len(c.table.Entries)+rowCount <= cap(c.table.Entries) {
+		return
+	}
+	grown := hashtable.New[Key, []byte](len(c.table.Entries) + rowCount)
+	for _, entry := range c.table.Entries {
+		grown.SetValue(entry.Hash, entry.Key, entry.Value)
+	}
+	c.table = grown
 }
 
 // FindValue returns the value of key, whose Hash is hash. It is empty for a tombstone. c may be nil.
@@ -71,12 +84,15 @@ func (c *Changes) countKeysBelow(order []int32, key Key) int {
 // alternate between changes and iteration.
 func (c *Changes) SortKeys() {
 	entries, sortedCount := c.table.Entries, len(c.order)
-	for index := sortedCount; index < len(entries); index++ {
-		c.order = append(c.order, int32(index))
+	added := make([]sortItem, len(entries)-sortedCount)
+	for index := range added {
+		key := &entries[sortedCount+index].Key
+		added[index] = sortItem{words: [3]uint64{key.getPrefix(), key.High, key.Low}, entryIndex: int32(sortedCount + index)}
 	}
-	added := slices.Clone(c.order[sortedCount:])
-	slices.SortFunc(added, func(left, right int32) int { return entries[left].Key.Compare(entries[right].Key) })
-	for addedIndex, entryIndex := range slices.Backward(added) {
+	sortItems(added, make([]sortItem, len(added)))
+	c.order = append(c.order, make([]int32, len(added))...)
+	for addedIndex := range slices.Backward(added) {
+		entryIndex := added[addedIndex].entryIndex
 		lowerCount := c.countKeysBelow(c.order[:sortedCount], entries[entryIndex].Key)
 		copy(c.order[lowerCount+addedIndex+1:], c.order[lowerCount:sortedCount])
 		c.order[lowerCount+addedIndex], sortedCount = entryIndex, lowerCount
@@ -88,13 +104,21 @@ func (c *Changes) getRow(entryIndex int32) Row {
 	return Row{Key: entry.Key, Value: entry.Value}
 }
 
+// findRange returns the part of c.order that is in keys.
+func (c *Changes) findRange(keys Range) []int32 {
+	if c == nil {
+		return nil
+	}
+	order := c.order[:c.countKeysBelow(c.order, keys.End)]
+	return order[c.countKeysBelow(order, keys.Start):]
+}
+
+// HasRange reports whether IterateRange would return a row.
+func (c *Changes) HasRange(keys Range) bool { return len(c.findRange(keys)) > 0 }
+
 // IterateRange returns the sorted rows in keys, with tombstones. c may be nil.
 func (c *Changes) IterateRange(keys Range) Iterator {
-	var order []int32
-	if c != nil {
-		order = c.order[:c.countKeysBelow(c.order, keys.End)]
-		order = order[c.countKeysBelow(order, keys.Start):]
-	}
+	order := c.findRange(keys)
 	return func() (Row, bool, error) {
 		if len(order) == 0 {
 			return Row{}, false, nil
@@ -119,7 +143,11 @@ func (c *Changes) ListRows() []Row {
 
 // AppendRows appends the concatenated encodings of rows to buffer.
 func AppendRows(buffer []byte, rows []Row) []byte {
-	return codec.Append(buffer, codec.Func(func(c *codec.Coder) {
+	byteCount := 0
+	for index := range rows {
+		byteCount += rows[index].CountBytes()
+	}
+	return codec.Append(slices.Grow(buffer, byteCount), codec.Func(func(c *codec.Coder) {
 		for index := range rows {
 			rows[index].Code(c)
 		}

@@ -1,6 +1,10 @@
 package statetable
 
-import "github.com/dovetail-clearing/dovetail/protocol/codec"
+import (
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
+)
 
 // Iterator returns the next row of a sequence with ascending, distinct keys. exists is false at its end, and with an error.
 type Iterator func() (row Row, exists bool, err error)
@@ -91,6 +95,9 @@ func (i Iterator) ReadRows(limit int) (rows []Row, _ error) {
 		row, exists, err := i()
 		if !exists {
 			return rows, err
+		}
+		if len(rows) == cap(rows) {
+			rows = slices.Grow(rows, min(8*len(rows)+1, limit-len(rows))) // append would copy a page five times
 		}
 		rows = append(rows, row)
 	}

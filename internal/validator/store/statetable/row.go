@@ -67,6 +67,9 @@ func (k Key) String() string {
 // Range is the keys from Start to before End.
 type Range struct{ Start, End Key }
 
+// Contains reports whether key is in r.
+func (r Range) Contains(key Key) bool { return key.Compare(r.Start) >= 0 && key.Compare(r.End) < 0 }
+
 // AllKeys is the range of every row.
 var AllKeys = Range{End: MaxKey}
 

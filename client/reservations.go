@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// A payer sends protocol.NewReservation with Send, and its payee answers with protocol.NewPost or NewVoid.
+
+// The types and constants of reservations, which package wire documents.
+type (
+	Direction       = wire.Direction
+	PendingFeedPage = wire.PendingFeedPage
+	Reservation     = wire.Reservation
+	ReservationPage = wire.ReservationPage
+)
+
+// Directions, and the statuses that only reservations and their endings have.
+const (
+	DirectionIncoming = wire.DirectionIncoming
+	DirectionOutgoing = wire.DirectionOutgoing
+	StatusReserved    = wire.StatusReserved
+	StatusTimedOut    = wire.StatusTimedOut
+	StatusVoided      = wire.StatusVoided
+)
+
+// setWait asks a validator to hold its answer for up to wait, and at most Config.AttemptTimeout.
+func (c *Client) setWait(query url.Values, wait time.Duration) {
+	setUint(query, "wait_ms", uint64(min(min(wait, c.config.AttemptTimeout).Milliseconds(), MaxWaitMillis)))
+}
+
+// GetEnding returns the post, void or release that ended the reservation with key. The error is CodeNotFound if that is still
+// open after wait, which is at most Config.AttemptTimeout.
+func (c *Client) GetEnding(ctx context.Context, key protocol.TransferKey, wait time.Duration) (*TransferRecord, error) {
+	query := url.Values{}
+	c.setWait(query, wait)
+	return getJSON(ctx, c, formatTransferPath(key)+"/ending", query, func(record *TransferRecord) uint64 { return record.Position.Height })
+}
+
+// ErrNotReserved reports an ID whose entry is no reservation, or a rejected one.
+var ErrNotReserved = errors.New("transfer is no reservation")
+
+// GetReservation returns the transfer of the reservation with key, which may have ended. Its errors are those of GetTransfer, and
+// ErrNotReserved, also for an ID that has no position yet.
+func (c *Client) GetReservation(ctx context.Context, key protocol.TransferKey) (*protocol.Transfer, error) {
+	record, err := c.GetTransfer(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	if record.Status != StatusReserved || record.Transfer == nil {
+		return nil, fmt.Errorf("%w: %s of firm %d has status %s", ErrNotReserved, key.ID, key.Firm, record.Status)
+	}
+	return record.Transfer, nil
+}
+
+// WaitForEnding is GetEnding until ctx ends. It first calls GetReservation, so it does not wait for an ID that has no position.
+func (c *Client) WaitForEnding(ctx context.Context, key protocol.TransferKey) (*TransferRecord, error) {
+	if _, err := c.GetReservation(ctx, key); err != nil {
+		return nil, err
+	}
+	for {
+		if record, err := c.GetEnding(ctx, key, c.config.AttemptTimeout); GetCode(err) != CodeNotFound {
+			return record, err
+		}
+		// A validator that is cut off from its peers never sees the ending.
+		c.preferNext(int(c.preferred.Load()))
+	}
+}
+
+// GetEndingReceipt is GetReceipt for the result of GetEnding.
+func (c *Client) GetEndingReceipt(ctx context.Context, key protocol.TransferKey) (*protocol.Receipt, error) {
+	return c.readReceipt(ctx, formatTransferPath(key)+"/ending")
+}
+
+// GetEndingProof is GetProof for the result of GetEnding.
+func (c *Client) GetEndingProof(ctx context.Context, key protocol.TransferKey) (*ProvenEntry, error) {
+	return c.readProof(ctx, formatTransferPath(key)+"/ending")
+}
+
+// ReservationQuery selects a page of a firm's open reservations.
+type ReservationQuery struct {
+	Firm      protocol.FirmID
+	Direction Direction
+	// Cursor is the Next of the previous page.
+	Cursor string
+	Limit  int
+}
+
+// ListReservations returns one page of open reservations. Pages may be of different heights, and together have each reservation
+// that stays open meanwhile.
+func (c *Client) ListReservations(ctx context.Context, list ReservationQuery) (*ReservationPage, error) {
+	query := url.Values{"direction": {string(list.Direction)}}
+	if list.Cursor != "" {
+		query.Set("cursor", list.Cursor)
+	}
+	setUint(query, "limit", uint64(min(list.Limit, MaxPageLength)))
+	return getJSON(ctx, c, fmt.Sprintf("/v1/firms/%d/reservations", list.Firm), query, func(page *ReservationPage) uint64 { return page.Height })
+}
+
+// GetPendingFeed is GetFeed for the reservations from or to a firm, and their endings.
+func (c *Client) GetPendingFeed(ctx context.Context, feed FeedQuery) (*PendingFeedPage, error) {
+	return getJSON(ctx, c, fmt.Sprintf("/v1/firms/%d/pending-feed", feed.Firm), c.buildFeedValues(feed), func(page *PendingFeedPage) uint64 { return page.Height })
+}
+
+// FollowPendingFeed is FollowFeed for GetPendingFeed.
+func (c *Client) FollowPendingFeed(ctx context.Context, feed FeedQuery, onPage func(*PendingFeedPage) error) error {
+	return c.followPages(feed, func(feed FeedQuery) (Checkpoint, int, error) {
+		page, err := c.GetPendingFeed(ctx, feed)
+		if err != nil {
+			return Checkpoint{}, 0, err
+		}
+		return page.Checkpoint, len(page.Transfers), onPage(page)
+	})
+}

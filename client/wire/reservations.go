@@ -1,0 +1,38 @@
+package wire
+
+import "github.com/dovetail-clearing/dovetail/protocol"
+
+// Direction selects the reservations that a firm pays, or those that it is to answer.
+type Direction string
+
+// Directions.
+const (
+	DirectionIncoming Direction = "incoming" // by payer and ID
+	DirectionOutgoing Direction = "outgoing" // by deadline
+)
+
+// Reservation is an open reservation. Its transfer lacks the reference, which its TransferRecord has.
+type Reservation struct {
+	Position protocol.Position `json:"position"`
+	Transfer protocol.Transfer `json:"transfer"`
+}
+
+// ReservationHead is a ReservationPage without its reservations.
+type ReservationHead struct {
+	Height uint64 `json:"height"`
+	// Next is the cursor of the following page, which may be empty. It is "" after the last page.
+	Next string `json:"next,omitzero"`
+}
+
+// ReservationPage is the response of GET /v1/firms/{firm}/reservations. All its reservations were open after the block at Height.
+type ReservationPage struct {
+	ReservationHead
+	Reservations []Reservation `json:"reservations"`
+}
+
+// PendingFeedPage is the response of GET /v1/firms/{firm}/pending-feed: the entries that started or ended a pending transfer from or to
+// the firm, in position order.
+type PendingFeedPage struct {
+	Checkpoint
+	Transfers []TransferRecord `json:"transfers"`
+}

@@ -1,0 +1,112 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// findEndingRow returns the row of the entry that ended the pending transfer with key.
+func (r *historyReader) findEndingRow(key protocol.TransferKey) (_ *execution.EntryRow, rowNumber uint64, _ error) {
+	if key.Firm >= protocol.MaxFirms {
+		return nil, 0, ErrNotFound
+	}
+	row, rowNumber, err := r.findKeyRow(execution.GetEndingKey(key))
+	if err == nil && row.Kind == execution.KindEnding {
+		rowNumber -= min(rowNumber, row.GetAnswerDistance())
+		row, err = r.readRow(rowNumber)
+	}
+	return row, rowNumber, err
+}
+
+// GetEnding is GetEntry for the post, void or release that ended the pending transfer with key. It gives ErrNotFound while that is open.
+func (q *Reader) GetEnding(key protocol.TransferKey) (entry *Entry, head *execution.Head, err error) {
+	entry, err = readHistory(q, func(r *historyReader) (*Entry, error) {
+		head = r.head
+		row, rowNumber, err := r.findEndingRow(key)
+		if err != nil {
+			return nil, err
+		}
+		entry, err := r.readVerifiedEntry(row.GetKey(), rowNumber, row)
+		if err == nil && (!row.IsPendingEvent() || entry.Transfer.GetPaymentKey() != key) {
+			return nil, r.config.ReportDivergence(fmt.Errorf("row %d does not end transfer %s", rowNumber, key.ID))
+		}
+		return entry, err
+	})
+	return entry, head, err
+}
+
+// GetEndingProof is GetEntryProof for the result of GetEnding.
+func (q *Reader) GetEndingProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
+	return readHistory(q, func(r *historyReader) (*protocol.EntryProof, error) {
+		row, _, err := r.findEndingRow(key)
+		if err != nil {
+			return nil, err
+		}
+		return r.buildEntryProof(row)
+	})
+}
+
+// ReadPendingFeed returns up to limit entries that started or ended a pending transfer from or to firm, and whose cursor is at least start.
+func (q *Reader) ReadPendingFeed(firm protocol.FirmID, start Cursor, limit int) (*EntryPage, error) {
+	return readHistory(q, func(r *historyReader) (*EntryPage, error) {
+		// No block without the postings of lists has a pending transfer.
+		indexedStart, err := r.findIndexedStart()
+		if err != nil {
+			return nil, err
+		}
+		return r.readList(index.GetPendingList(firm), max(start, indexedStart), min(max(limit, 1), MaxPageMovements), nil)
+	})
+}
+
+// ReservationPage is a part of a firm's open reservations at Head.
+type ReservationPage struct {
+	execution.ReservationPage
+	// HasMore may hold although the following page is empty.
+	HasMore bool
+	Head    *execution.Head
+}
+
+// ListReservations returns up to limit open reservations from start on: those to firm by payer and ID, or those of firm by deadline.
+func (q *Reader) ListReservations(firm protocol.FirmID, isIncoming bool, start execution.ListCursor, limit int) (*ReservationPage, error) {
+	listPage, limit := execution.ListOutgoingReservations, min(max(limit, 1), MaxPageMovements)
+	if isIncoming {
+		listPage = execution.ListIncomingReservations
+	}
+	for {
+		view, head := q.config.GetView()
+		page, err := listPage(view, firm, start, limit)
+		if view.IsExact() {
+			return &ReservationPage{ReservationPage: page, HasMore: len(page.Reservations) == limit, Head: head}, err
+		}
+	}
+}
+
+// fillReservedAmounts sets those of accounts at the height of view, unless that is not exact afterwards.
+func fillReservedAmounts(view *index.View, accounts []Account) error {
+	ids := make([]protocol.AccountID, len(accounts))
+	for index := range accounts {
+		ids[index] = accounts[index].ID
+	}
+	amounts, err := view.ReadReservedAmounts(ids, nil)
+	for index, amount := range amounts {
+		accounts[index].Reserved = amount
+	}
+	return err
+}
+
+// ListCurrentAccounts is ListAccounts at the head, which it returns, with the reserved amounts.
+func (q *Reader) ListCurrentAccounts(first protocol.AccountID, limit int) (*AccountPage, *execution.Head, error) {
+	for {
+		view, head := q.config.GetView()
+		page, err := q.ListAccounts(head.Registry, first, head.Header.Height, limit)
+		if err != nil {
+			return nil, head, err
+		}
+		if err := fillReservedAmounts(view, page.Accounts); view.IsExact() {
+			return page, head, err
+		}
+	}
+}
