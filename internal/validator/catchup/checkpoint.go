@@ -88,16 +88,16 @@ func (f *Fetcher) ServeCheckpoints(source CheckpointSource) {
 	f.serveNumbered(KindChunk, 1, func(key []uint64) ([]byte, error) { return source.ReadChunks(changes, key[0], key[0]+1) })
 }
 
-func (s *Syncer) fetchNumbered(ctx context.Context, request Request, key ...uint64) error {
+func (d *Downloader) fetchNumbered(ctx context.Context, request Request, key ...uint64) error {
 	request.Key, request.MaxAttempts = encodeKey(key...), repairAttempts
-	if _, err := s.config.Fetcher.Fetch(ctx, request); err != nil {
+	if _, err := d.source.Fetch(ctx, request); err != nil {
 		return fmt.Errorf("fetch object %v: %w", key, err)
 	}
 	return nil
 }
 
-func (s *Syncer) fetchAnyBlock(ctx context.Context, kind Kind, verify func(*protocol.CertifiedBlock) error, key ...uint64) (block *protocol.CertifiedBlock, err error) {
-	err = s.fetchNumbered(ctx, Request{Kind: kind, MaxBytes: maxCertifiedBlockBytes, Verify: func(data []byte) error {
+func (d *Downloader) fetchAnyBlock(ctx context.Context, kind Kind, verify func(*protocol.CertifiedBlock) error, key ...uint64) (block *protocol.CertifiedBlock, err error) {
+	err = d.fetchNumbered(ctx, Request{Kind: kind, MaxBytes: maxCertifiedBlockBytes, Verify: func(data []byte) error {
 		block = new(protocol.CertifiedBlock)
 		if err := codec.Decode(data, block); err != nil || verify == nil {
 			return err
@@ -108,22 +108,22 @@ func (s *Syncer) fetchAnyBlock(ctx context.Context, kind Kind, verify func(*prot
 }
 
 // FetchHeadBlock returns the block that a random peer claims as its head. Nothing of it is verified.
-func (s *Syncer) FetchHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, error) {
-	return s.fetchAnyBlock(ctx, KindHeadBlock, nil)
+func (d *Downloader) FetchHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, error) {
+	return d.fetchAnyBlock(ctx, KindHeadBlock, nil)
 }
 
 // FetchHandoff returns a result of HandoffSource.FindHandoff that verify accepts.
-func (s *Syncer) FetchHandoff(ctx context.Context, epoch uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error) {
-	return s.fetchAnyBlock(ctx, KindHandoff, verify, epoch)
+func (d *Downloader) FetchHandoff(ctx context.Context, epoch uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error) {
+	return d.fetchAnyBlock(ctx, KindHandoff, verify, epoch)
 }
 
 // FetchSnapshot returns the snapshot of epoch, which has hash.
-func (s *Syncer) FetchSnapshot(ctx context.Context, epoch uint64, hash protocol.Hash) (snapshot *protocol.Snapshot, err error) {
+func (d *Downloader) FetchSnapshot(ctx context.Context, epoch uint64, hash protocol.Hash) (snapshot *protocol.Snapshot, err error) {
 	var earlierParts []byte
 	for part := uint64(0); snapshot == nil && err == nil; part++ {
-		err = s.fetchNumbered(ctx, Request{Kind: KindSnapshotPart, Verify: func(data []byte) error {
+		err = d.fetchNumbered(ctx, Request{Kind: KindSnapshotPart, Verify: func(data []byte) error {
 			decoded := new(protocol.Snapshot)
-			if codec.Decode(append(earlierParts, data...), decoded) == nil && decoded.Hash(s.config.Network) == hash {
+			if codec.Decode(append(earlierParts, data...), decoded) == nil && decoded.Hash(d.network) == hash {
 				snapshot = decoded
 				return nil
 			}
@@ -139,22 +139,22 @@ func (s *Syncer) FetchSnapshot(ctx context.Context, epoch uint64, hash protocol.
 
 // FetchManifest returns the manifest that header commits to, whose checkpoint is at height. Peers need not have the chunks
 // of the change log before firstChunk.
-func (s *Syncer) FetchManifest(ctx context.Context, header *protocol.Header, height, firstChunk uint64) (*statesync.Manifest, error) {
+func (d *Downloader) FetchManifest(ctx context.Context, header *protocol.Header, height, firstChunk uint64) (*statesync.Manifest, error) {
 	manifest := new(statesync.Manifest)
 	if !header.Version.Rules().CommitsState {
-		return manifest, s.fetchNumbered(ctx, Request{Kind: KindChunkListing, Verify: func(data []byte) error {
-			entries, err := changelog.ParseListing(s.config.Network, data, header.CheckpointHash)
+		return manifest, d.fetchNumbered(ctx, Request{Kind: KindChunkListing, Verify: func(data []byte) error {
+			entries, err := changelog.ParseListing(d.network, data, header.CheckpointHash)
 			if err == nil {
-				manifest.Changes = changelog.Checkpoint{Height: height, Prefix: entries[len(entries)-1].ComputeEnd(s.config.Network)}
+				manifest.Changes = changelog.Checkpoint{Height: height, Prefix: entries[len(entries)-1].ComputeEnd(d.network)}
 			}
 			return err
 		}}, height, firstChunk, math.MaxUint64)
 	}
-	return manifest, s.fetchNumbered(ctx, Request{Kind: KindManifest, MaxBytes: len(codec.Encode(manifest)), Verify: func(data []byte) error {
+	return manifest, d.fetchNumbered(ctx, Request{Kind: KindManifest, MaxBytes: len(codec.Encode(manifest)), Verify: func(data []byte) error {
 		if err := codec.Decode(data, manifest); err != nil {
 			return err
 		}
-		if hash := manifest.Hash(s.config.Network); hash != header.CheckpointHash {
+		if hash := manifest.Hash(d.network); hash != header.CheckpointHash {
 			return fmt.Errorf("manifest has hash %s, expected %s", hash, header.CheckpointHash)
 		}
 		return nil
@@ -163,9 +163,9 @@ func (s *Syncer) FetchManifest(ctx context.Context, header *protocol.Header, hei
 
 // StreamSource is the peers' copies of Stream, as a changelog.Source.
 type StreamSource struct {
-	Syncer   *Syncer
-	Stream   statesync.Stream
-	Priority Priority
+	Downloader *Downloader
+	Stream     statesync.Stream
+	Priority   Priority
 	// Version is an active protocol version. Without Rules.CommitsState, peers may serve only single chunks of the change log.
 	Version protocol.Version
 	// OnChunks, unless nil, gets the size of each verified range. It is called concurrently.
@@ -190,7 +190,7 @@ func (s *StreamSource) FetchListing(ctx context.Context, first, end uint64, veri
 	if s.usesFirstKinds() {
 		request.Kind, key = KindChunkListing, []uint64{math.MaxUint64, first, end}
 	}
-	return s.Syncer.fetchNumbered(ctx, request, key...)
+	return s.Downloader.fetchNumbered(ctx, request, key...)
 }
 
 // FetchChunks implements changelog.Source.
@@ -199,7 +199,7 @@ func (s *StreamSource) FetchChunks(ctx context.Context, first, end uint64, byteC
 	if s.usesFirstKinds() {
 		request.Kind, key = KindChunk, []uint64{first}
 	}
-	err := s.Syncer.fetchNumbered(ctx, request, key...)
+	err := s.Downloader.fetchNumbered(ctx, request, key...)
 	if err == nil && s.OnChunks != nil {
 		s.OnChunks(byteCount)
 	}
@@ -207,8 +207,13 @@ func (s *StreamSource) FetchChunks(ctx context.Context, first, end uint64, byteC
 }
 
 // FetchHistory downloads an old block with its batches, behind every fetch that a round needs. verify is as in FetchBlock.
-func (s *Syncer) FetchHistory(ctx context.Context, height uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, []*protocol.Batch, error) {
-	block, err := s.fetchBlock(ctx, height, PriorityBackground, verify)
+func (d *Downloader) FetchHistory(ctx context.Context, height uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, []*protocol.Batch, error) {
+	return d.FetchBlockWithBatches(ctx, height, PriorityBackground, verify)
+}
+
+// FetchBlockWithBatches is FetchHistory at any priority.
+func (d *Downloader) FetchBlockWithBatches(ctx context.Context, height uint64, priority Priority, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, []*protocol.Batch, error) {
+	block, err := d.fetchBlock(ctx, height, priority, verify)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -216,7 +221,7 @@ func (s *Syncer) FetchHistory(ctx context.Context, height uint64, verify func(*p
 	downloads, ctx := errgroup.WithContext(ctx)
 	for index, hash := range block.Manifest {
 		downloads.Go(func() (err error) {
-			batches[index], err = s.fetchBatch(ctx, batchKey{height, hash}, PriorityBackground)
+			batches[index], err = d.fetchBatch(ctx, batchKey{height, hash}, priority)
 			return err
 		})
 	}

@@ -102,7 +102,7 @@ func TestInterruptedCheckpointDownloadContinuesAndTakesNoOtherHistory(t *testing
 			if manifest := require.Value(syncer.FetchManifest(t.Context(), header, sourceChunkCount, 0)); *manifest != *expected {
 				t.Fatalf("the manifest of version %s is %+v, expected %+v", version, manifest, expected)
 			}
-			log, source := openTestLog(), &StreamSource{Syncer: syncer, Version: version}
+			log, source := openTestLog(), &StreamSource{Downloader: syncer.Downloader, Version: version}
 			honest.firstServedChunk.Store(8)
 			if _, isSourceError := errors.AsType[*changelog.SourceError](log.RepairChunks(t.Context(), source, 1, sourceChunkCount, honest.end)); !isSourceError {
 				t.Fatal("without some chunks the download gives no SourceError")

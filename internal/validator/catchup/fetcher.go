@@ -95,6 +95,17 @@ func (f *Fetcher) Serve(kind Kind, serve ServeFunc) {
 	f.serveFuncs[kind] = serve
 }
 
+// ReadObject returns what a peer's request for kind and key would get, or nil. It may read the disk.
+func (f *Fetcher) ReadObject(kind Kind, key []byte) []byte {
+	f.mutex.Lock()
+	serve := f.serveFuncs[kind]
+	f.mutex.Unlock()
+	if serve == nil {
+		return nil
+	}
+	return serve(key)
+}
+
 // SetFirms tells which validators belong together.
 func (f *Fetcher) SetFirms(firms FirmsChanged) {
 	f.firmsMutex.Lock()

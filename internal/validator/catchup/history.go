@@ -51,38 +51,38 @@ func (s *Syncer) checkObject(check CheckObject) ObjectChecked {
 
 // FetchBlock downloads the block at height, to repair a damaged record. verify, unless nil, must check
 // its header and certificate; the manifest has been checked against the header.
-func (s *Syncer) FetchBlock(ctx context.Context, height uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error) {
-	return s.fetchBlock(ctx, height, PriorityRequired, verify)
+func (d *Downloader) FetchBlock(ctx context.Context, height uint64, verify func(*protocol.CertifiedBlock) error) (*protocol.CertifiedBlock, error) {
+	return d.fetchBlock(ctx, height, PriorityRequired, verify)
 }
 
-func (s *Syncer) fetchBlock(ctx context.Context, height uint64, priority Priority, verify func(*protocol.CertifiedBlock) error) (block *protocol.CertifiedBlock, err error) {
+func (d *Downloader) fetchBlock(ctx context.Context, height uint64, priority Priority, verify func(*protocol.CertifiedBlock) error) (block *protocol.CertifiedBlock, err error) {
 	request := newBlockRequest(height)
 	request.Priority, request.MaxAttempts = priority, repairAttempts
 	request.Verify = func(data []byte) (err error) {
-		if block, err = decodeBlock(s.config.Network, height, data); err != nil || verify == nil {
+		if block, err = decodeBlock(d.network, height, data); err != nil || verify == nil {
 			return err
 		}
 		return verify(block)
 	}
-	if _, err := s.config.Fetcher.Fetch(ctx, request); err != nil {
+	if _, err := d.source.Fetch(ctx, request); err != nil {
 		return nil, fmt.Errorf("fetch block %d: %w", height, err)
 	}
 	return block, nil
 }
 
 // FetchBatch downloads a batch of the block at height, to repair a damaged record.
-func (s *Syncer) FetchBatch(ctx context.Context, height uint64, hash protocol.Hash) (*protocol.Batch, error) {
-	return s.fetchBatch(ctx, batchKey{height, hash}, PriorityRequired)
+func (d *Downloader) FetchBatch(ctx context.Context, height uint64, hash protocol.Hash) (*protocol.Batch, error) {
+	return d.fetchBatch(ctx, batchKey{height, hash}, PriorityRequired)
 }
 
-func (s *Syncer) fetchBatch(ctx context.Context, key batchKey, priority Priority) (batch *protocol.Batch, err error) {
+func (d *Downloader) fetchBatch(ctx context.Context, key batchKey, priority Priority) (batch *protocol.Batch, err error) {
 	request := key.newRequest()
 	request.Priority, request.MaxAttempts = priority, repairAttempts
 	request.Verify = func(data []byte) (err error) {
-		batch, err = decodeBatch(s.config.Network, key.hash, data)
+		batch, err = decodeBatch(d.network, key.hash, data)
 		return err
 	}
-	if _, err := s.config.Fetcher.Fetch(ctx, request); err != nil {
+	if _, err := d.source.Fetch(ctx, request); err != nil {
 		return nil, fmt.Errorf("fetch batch %s of block %d: %w", key.hash, key.height, err)
 	}
 	return batch, nil

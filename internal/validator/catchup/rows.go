@@ -8,6 +8,6 @@ func (f *Fetcher) ServeRows(readPart func(height, partIndex uint64) ([]byte, err
 }
 
 // FetchRowPart downloads a part of the rows of the block at height that verify accepts, behind all other downloads.
-func (s *Syncer) FetchRowPart(ctx context.Context, height, partIndex uint64, verify func([]byte) error) error {
-	return s.fetchNumbered(ctx, Request{Kind: KindRowPart, Priority: PriorityBackground, Verify: verify}, height, partIndex)
+func (d *Downloader) FetchRowPart(ctx context.Context, height, partIndex uint64, verify func([]byte) error) error {
+	return d.fetchNumbered(ctx, Request{Kind: KindRowPart, Priority: PriorityBackground, Verify: verify}, height, partIndex)
 }

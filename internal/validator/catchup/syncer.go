@@ -37,6 +37,7 @@ type SyncerConfig struct {
 
 // Syncer connects the block pipeline of a Fetcher's Core to the ledger. It is safe for concurrent use.
 type Syncer struct {
+	*Downloader
 	config SyncerConfig
 	// blockActions holds the one outstanding VerifyBlock or ApplyBlock.
 	blockActions chan Action
@@ -52,7 +53,7 @@ func NewSyncer(config SyncerConfig) *Syncer {
 	if config.GetStoredHeight == nil {
 		config.GetStoredHeight = config.GetHeight
 	}
-	s := &Syncer{config: config, blockActions: make(chan Action, 1)}
+	s := &Syncer{Downloader: NewDownloader(config.Network, config.Fetcher), config: config, blockActions: make(chan Action, 1)}
 	s.storedHeight.Store(config.GetStoredHeight())
 	config.Fetcher.Serve(KindCertifiedBlock, s.serveBlock)
 	config.Fetcher.Serve(KindCertifiedBatch, s.serveBatch)
@@ -60,11 +61,6 @@ func NewSyncer(config SyncerConfig) *Syncer {
 	defer config.Fetcher.mutex.Unlock()
 	config.Fetcher.syncer = s
 	return s
-}
-
-// NewDownloadOnlySyncer returns a Syncer for FetchHandoff and FetchSnapshot. It serves nothing through fetcher, and must not be run.
-func NewDownloadOnlySyncer(network protocol.Network, fetcher *Fetcher) *Syncer {
-	return &Syncer{config: SyncerConfig{Network: network, Fetcher: fetcher}}
 }
 
 // RaiseTarget records that a verified quorum proves the block at height. The Syncer does not stop

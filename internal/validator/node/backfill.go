@@ -11,7 +11,7 @@ import (
 const backfillBlocks = 8
 
 // runBackfill fetches the blocks that a checkpoint covers and the log lacks, newest first, and returns once it has all.
-func (n *node) runBackfill(ctx context.Context) error {
+func (n *replica) runBackfill(ctx context.Context) error {
 	missing := n.ledger.Repairer.GetMissingRange()
 	if missing.Last == 0 {
 		return nil
@@ -41,8 +41,8 @@ func (n *node) runBackfill(ctx context.Context) error {
 	}
 }
 
-func (n *node) restoreBlock(ctx context.Context, sets *validatorSets, height uint64) error {
-	block, batches, err := n.syncer.FetchHistory(ctx, height, sets.verifyCertificate)
+func (n *replica) restoreBlock(ctx context.Context, sets *validatorSets, height uint64) error {
+	block, batches, err := n.downloader.FetchHistory(ctx, height, sets.verifyCertificate)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func (n *node) runCertifiedPeers(ctx context.Context) error {
 		firms.Former = append(firms.Former, transport.FirstUnlistedID+index)
 	}
 	fetcher.SetFirms(firms)
-	walk := handoffWalk{node: n, syncer: catchup.NewDownloadOnlySyncer(n.network, fetcher)}
+	walk := handoffWalk{node: &n.replica, downloader: catchup.NewDownloader(n.network, fetcher)}
 	for sleep(ctx, handoffPollInterval) {
 		n.refuseRetiredKeys()
 		for n.isStalled() && len(messenger.ListPeers()) > 0 {

@@ -25,7 +25,7 @@ const (
 
 // checkpointDownload is a statesync.Remote over the validator's peers. It reads only the head of the node's ledger, which may be closed.
 type checkpointDownload struct {
-	node      *node
+	node      *replica
 	walk      handoffWalk
 	startTime time.Time
 	// omitsState is fixed with the first manifest.
@@ -41,8 +41,8 @@ type checkpointDownload struct {
 	progressTime time.Time
 }
 
-func newCheckpointDownload(n *node) *checkpointDownload {
-	return &checkpointDownload{node: n, stallTime: time.Now(), walk: handoffWalk{node: n, syncer: n.syncer}}
+func newCheckpointDownload(n *replica) *checkpointDownload {
+	return &checkpointDownload{node: n, stallTime: time.Now(), walk: handoffWalk{node: n, downloader: n.downloader}}
 }
 
 // trackCatchUp returns the highest height that peers have claimed since the head last advanced. Catch-up forgets a claim once the
@@ -53,7 +53,7 @@ func (d *checkpointDownload) trackCatchUp() (claimedHeight uint64) {
 	if height != d.stallHeight || n.parameters.GetCheckpointHeight(d.claimedHeight) <= height {
 		d.stallHeight, d.stallTime, d.claimedHeight = height, time.Now(), 0
 	}
-	d.claimedHeight = max(d.claimedHeight, n.syncer.GetClaimedHeight())
+	d.claimedHeight = max(d.claimedHeight, n.role.getClaimedHeight())
 	return d.claimedHeight
 }
 
@@ -78,7 +78,7 @@ func (d *checkpointDownload) isCheckpointAhead(height uint64) bool {
 // which is worth a download and whose manifest peers serve.
 func (d *checkpointDownload) findManifest(ctx context.Context) (isFound bool, _ error) {
 	n := d.node
-	block, err := n.syncer.FetchHeadBlock(ctx)
+	block, err := n.downloader.FetchHeadBlock(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -89,8 +89,8 @@ func (d *checkpointDownload) findManifest(ctx context.Context) (isFound bool, _ 
 	if err := d.walk.verifyBlock(ctx, block); err != nil {
 		return false, err
 	}
-	n.syncer.RaiseTarget(header.Height)
-	manifest, err := n.syncer.FetchManifest(ctx, header, height, n.ledger.Checkpoints().GetLogEnd().ChunkCount)
+	n.role.raiseTarget(header.Height)
+	manifest, err := n.downloader.FetchManifest(ctx, header, height, n.ledger.Checkpoints().GetLogEnd().ChunkCount)
 	if err != nil {
 		return false, err
 	}
@@ -121,7 +121,7 @@ func (d *checkpointDownload) prefersRecords(checkpointHeight uint64) bool {
 // arePeersRecordsListed reports whether a peer still has the change log from this validator's end to checkpoint.
 func (d *checkpointDownload) arePeersRecordsListed(ctx context.Context, version protocol.Version, checkpoint changelog.Checkpoint) bool {
 	n := d.node
-	source := &catchup.StreamSource{Syncer: n.syncer, Stream: statesync.Stream{Kind: statesync.StreamChanges}, Version: version}
+	source := &catchup.StreamSource{Downloader: n.downloader, Stream: statesync.Stream{Kind: statesync.StreamChanges}, Version: version}
 	return source.FetchListing(ctx, n.ledger.Checkpoints().GetLogEnd().ChunkCount, checkpoint.ChunkCount, func(data []byte) error {
 		_, err := changelog.ParseListing(n.network, data, checkpoint.Hash(n.network))
 		return err
@@ -139,7 +139,7 @@ func (d *checkpointDownload) GetManifest() statesync.Manifest {
 func (d *checkpointDownload) GetSource(stream statesync.Stream) changelog.Source {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return &catchup.StreamSource{Syncer: d.node.syncer, Stream: stream, Version: d.version, OnChunks: d.recordProgress}
+	return &catchup.StreamSource{Downloader: d.node.downloader, Stream: stream, Version: d.version, OnChunks: d.recordProgress}
 }
 
 // Retry implements statesync.Remote. A later attempt imports everything again, so this one waits for as long as it has made progress.

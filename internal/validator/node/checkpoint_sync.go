@@ -62,7 +62,7 @@ func (o *Options) getDeferredReplayBlocks() uint64 {
 
 // runCheckpointSync returns a *checkpointFound once peers serve a certified checkpoint far above the head, or any above it
 // while catch-up is stalled. Ordinary catch-up runs until then.
-func (n *node) runCheckpointSync(parent context.Context) error {
+func (n *replica) runCheckpointSync(parent context.Context) error {
 	ctx, history := parent, n.options.syncHistory
 	if history.hasDeferredReplay = n.ledger.IsReplayDeferred(); history.hasDeferredReplay {
 		var cancel context.CancelFunc
@@ -88,7 +88,7 @@ func (n *node) runCheckpointSync(parent context.Context) error {
 
 // loadCheckpoint closes the ledger, and imports the checkpoint of download into the data directory. It runs after the
 // validator's tasks, and returns errReopen unless the storage fails or ctx ends.
-func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload) error {
+func (n *replica) loadCheckpoint(ctx context.Context, download *checkpointDownload) error {
 	// The checkpoint of another history must not enter the data directory. The next opening reports the fork.
 	if n.hasOtherHistory(ctx) {
 		n.options.syncHistory.nextSearchTime = time.Now().Add(forkReportTimeout)
@@ -98,7 +98,7 @@ func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload)
 		return errReopen
 	}
 	storedHeight := n.ledger.GetStoredHeight()
-	n.pool.Close()
+	n.role.releaseLedger()
 	if err := n.ledger.Close(); err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func (n *node) loadCheckpoint(ctx context.Context, download *checkpointDownload)
 }
 
 // replayHistory executes the blocks that have left the log. It runs after the validator's tasks, and the next opening executes the log.
-func (n *node) replayHistory(ctx context.Context) error {
+func (n *replica) replayHistory(ctx context.Context) error {
 	n.logger.Warn("no peer has a checkpoint, so the validator executes its history again")
 	stopServer, err := n.serveUnavailable(ctx, nil, func() string {
 		return fmt.Sprintf("the validator executes its history again, and is at height %d", n.ledger.Head().Header.Height)
@@ -146,7 +146,7 @@ func (n *node) replayHistory(ctx context.Context) error {
 }
 
 // serveUnavailable answers on the API's addresses until stop is called. download may be nil.
-func (n *node) serveUnavailable(ctx context.Context, download *checkpointDownload, getDetail func() string) (stop func(), _ error) {
+func (n *replica) serveUnavailable(ctx context.Context, download *checkpointDownload, getDetail func() string) (stop func(), _ error) {
 	listeners, err := n.openListeners()
 	if err != nil {
 		closeListeners(listeners)
@@ -154,9 +154,9 @@ func (n *node) serveUnavailable(ctx context.Context, download *checkpointDownloa
 	}
 	var server sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
-	registry, current := prometheus.NewRegistry(), n.membership.Load()
-	registry.MustRegister(unavailableCollector{stateCollector{n}, download})
-	unavailable := &api.Unavailable{GetDetail: getDetail, Metrics: n.metrics.newHandler(registry), MonitoringKeys: n.config.MonitoringKeys, Registry: current.registry}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(unavailableCollector{replicaCollector{n}, download})
+	unavailable := &api.Unavailable{GetDetail: getDetail, Metrics: n.metrics.newHandler(registry), MonitoringKeys: n.config.MonitoringKeys, Registry: n.ledger.Head().Registry}
 	server.Go(func() { unavailable.Serve(ctx, listeners...) })
 	server.Go(func() { _ = n.metrics.resources.run(ctx) }) // It cannot fail.
 	return func() {
@@ -166,14 +166,14 @@ func (n *node) serveUnavailable(ctx context.Context, download *checkpointDownloa
 }
 
 // runCheckpointRepairs replaces the damaged chunks of the stored checkpoints with peers' copies, until ctx ends.
-func (n *node) runCheckpointRepairs(ctx context.Context) error {
+func (n *replica) runCheckpointRepairs(ctx context.Context) error {
 	checkpoints := n.ledger.Checkpoints()
 	for sleep(ctx, repairRetryInterval) {
 		if checkpoints.CountDamagedStreams() == 0 {
 			continue
 		}
 		err := checkpoints.RepairDamage(ctx, func(stream statesync.Stream) changelog.Source {
-			return &catchup.StreamSource{Syncer: n.syncer, Stream: stream, Priority: catchup.PriorityBackground, Version: n.ledger.Head().Header.Version}
+			return &catchup.StreamSource{Downloader: n.downloader, Stream: stream, Priority: catchup.PriorityBackground, Version: n.ledger.Head().Header.Version}
 		})
 		if err == nil {
 			n.logger.Warn("damaged checkpoint replaced with a peer's copy")

@@ -30,15 +30,15 @@ const (
 	reconnectionDelay = 2 * time.Second
 )
 
-func (n *node) getBlockAge() time.Duration {
+func (n *replica) getBlockAge() time.Duration {
 	return min(time.Since(n.startTime), time.Since(n.ledger.GetHeadTime()))
 }
 
-func (n *node) getStallTime() time.Duration {
+func (n *replica) getStallTime() time.Duration {
 	return max(minStallTime, stallRoundCount*n.getRoundInterval())
 }
 
-func (n *node) isStalled() bool { return n.getBlockAge() > n.getStallTime() }
+func (n *replica) isStalled() bool { return n.getBlockAge() > n.getStallTime() }
 
 // probeSilentPeers makes the diagnosis of a stall exact. Otherwise the transport's own surveys suffice.
 func (n *node) probeSilentPeers(isNewStall bool) {

@@ -204,7 +204,7 @@ func (n *node) applyCertifiedBlock(ctx context.Context, request consensus.ApplyB
 }
 
 // verifyDownloadedBlock checks a block that a peer claims to be the child of the head.
-func (n *node) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
+func (n *replica) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
 	if err := n.sets.checkHeader(&n.ledger.Head().Header, &block.Header); err != nil {
 		if errors.Is(err, verify.ErrWrongParent) {
 			n.hasSeenOtherParent.Store(true)
@@ -217,27 +217,39 @@ func (n *node) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
 	return n.sets.verifyCertificate(block)
 }
 
-// applyDownloadedBlock applies a verified block. Its certificate covers the signatures of its batches.
+// applyDownloadedBlock applies a verified block.
 func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
-	header := &block.Header
-	n.ledger.RetainBatches(header.Height, block.Manifest)
+	execution, err := n.executeDownloadedBlock(ctx, block, batches, func() (*ledger.Execution, error) {
+		return n.executeBlock(block.Header.Parent, block.Header.Height, block.Header.Timestamp, block.Manifest)
+	})
+	if err != nil {
+		return err
+	}
+	return n.commitBlock(ctx, block, execution)
+}
+
+// executeDownloadedBlock stores batches and calls execute. The certificate of block covers their signatures.
+func (n *replica) executeDownloadedBlock(
+	ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch, execute func() (*ledger.Execution, error),
+) (*ledger.Execution, error) {
+	n.ledger.RetainBatches(block.Header.Height, block.Manifest)
 	for ctx.Err() == nil {
 		for _, batch := range batches {
 			if err := n.ledger.AddBatch(batch); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		execution, err := n.executeBlock(header.Parent, header.Height, header.Timestamp, block.Manifest)
+		execution, err := execute()
 		if isMissingBatches(err) {
 			sleep(ctx, executionRetryInterval)
 			continue // A stored copy proved damaged, so AddBatch now replaces it.
 		}
 		if err != nil {
-			return fmt.Errorf("execute certified block %d: %w", header.Height, err)
+			return nil, fmt.Errorf("execute certified block %d: %w", block.Header.Height, err)
 		}
-		return n.commitBlock(ctx, block, execution)
+		return execution, nil
 	}
-	return ctx.Err()
+	return nil, ctx.Err()
 }
 
 // sleep reports whether duration passed before ctx ended.

@@ -36,7 +36,7 @@ type forkReport struct {
 // runForkDetection compares the local history with that of peers while the ledger is stalled, and after a
 // peer has served a block with another parent than the head. It returns once it has found the first
 // height at which two histories differ, or ctx ends.
-func (n *node) runForkDetection(ctx context.Context) error {
+func (n *replica) runForkDetection(ctx context.Context) error {
 	for sleep(ctx, forkSearchInterval) {
 		if n.hasSeenOtherParent.Swap(false) {
 			n.detectFork(ctx, forkWitnessCount)
@@ -51,9 +51,9 @@ func (n *node) runForkDetection(ctx context.Context) error {
 }
 
 // detectFork compares the local history with those of up to peerCount peers, and records the lowest fork.
-func (n *node) detectFork(ctx context.Context, peerCount int) {
+func (n *replica) detectFork(ctx context.Context, peerCount int) {
 	var searches sync.WaitGroup
-	for _, peer := range n.drawReachablePeers(peerCount) {
+	for _, peer := range n.role.drawReachablePeers(peerCount) {
 		searches.Go(func() {
 			if fork := n.searchFork(ctx, peer); fork != nil {
 				n.recordFork(fork)
@@ -65,7 +65,7 @@ func (n *node) detectFork(ctx context.Context, peerCount int) {
 
 // hasOtherHistory reports whether peers contradict the stored blocks. Certificates of blocks that await their
 // replay cannot be verified yet, so most of the peers that answer decide then.
-func (n *node) hasOtherHistory(parent context.Context) bool {
+func (n *replica) hasOtherHistory(parent context.Context) bool {
 	ctx, cancel := context.WithTimeout(parent, forkFetchTimeout)
 	defer cancel()
 	if !n.ledger.IsReplayDeferred() {
@@ -78,9 +78,9 @@ func (n *node) hasOtherHistory(parent context.Context) bool {
 	}
 	var requests sync.WaitGroup
 	var dissentMargin atomic.Int32
-	for _, peer := range n.drawReachablePeers(forkWitnessCount) {
+	for _, peer := range n.role.drawReachablePeers(forkWitnessCount) {
 		requests.Go(func() {
-			if other, err := n.syncer.FetchPeerBlock(ctx, peer, local.Header.Height); err == nil && other.Header == local.Header {
+			if other, err := n.downloader.FetchPeerBlock(ctx, peer, local.Header.Height); err == nil && other.Header == local.Header {
 				dissentMargin.Add(-1)
 			} else if err == nil {
 				dissentMargin.Add(1)
@@ -91,7 +91,7 @@ func (n *node) hasOtherHistory(parent context.Context) bool {
 	return dissentMargin.Load() > 0
 }
 
-func (n *node) recordFork(fork *forkReport) {
+func (n *replica) recordFork(fork *forkReport) {
 	for known := n.fork.Load(); known == nil || fork.Height < known.Height; known = n.fork.Load() {
 		if n.fork.CompareAndSwap(known, fork) {
 			n.logger.Error("the ledger has forked", "height", fork.Height, "is_first_height", fork.isExact, "local_hash", fork.Local.Hash, "other_hash", fork.Other.Hash, "proof", &fork.Fork)
@@ -113,7 +113,7 @@ func (n *node) drawReachablePeers(count int) []protocol.ValidatorID {
 // searchFork bisects for the lowest height at which peer has another certified block, or returns nil.
 // It must reach the common parent: after it, the other history may have other validators. If peer agrees
 // on the head, it takes one request. It compares hashes, because a shared archive may have lost the local blocks.
-func (n *node) searchFork(ctx context.Context, peer protocol.ValidatorID) (fork *forkReport) {
+func (n *replica) searchFork(ctx context.Context, peer protocol.ValidatorID) (fork *forkReport) {
 	lowest, highest := uint64(1), n.ledger.Head().Header.Height
 	for height := highest; lowest <= highest; height = lowest + (highest-lowest)/2 {
 		localHash, err := n.ledger.GetBlockHash(height)
@@ -121,7 +121,7 @@ func (n *node) searchFork(ctx context.Context, peer protocol.ValidatorID) (fork 
 			break
 		}
 		fetchContext, cancel := context.WithTimeout(ctx, forkFetchTimeout)
-		other, err := n.syncer.FetchPeerBlock(fetchContext, peer, height)
+		other, err := n.downloader.FetchPeerBlock(fetchContext, peer, height)
 		cancel()
 		switch {
 		case errors.Is(err, catchup.ErrUnavailable): // The other history may be shorter.
@@ -142,7 +142,7 @@ func (n *node) searchFork(ctx context.Context, peer protocol.ValidatorID) (fork 
 
 // lowerFork returns the report for other, a certified block whose hash differs from that in the block table. If the local block is
 // unreadable, the proof stays that of higher, which may be nil. If it equals other, the table is wrong, and the result is higher.
-func (n *node) lowerFork(higher *forkReport, other *protocol.CertifiedBlock) *forkReport {
+func (n *replica) lowerFork(higher *forkReport, other *protocol.CertifiedBlock) *forkReport {
 	height, fork := other.Header.Height, &forkReport{isExact: true}
 	if local, err := n.ledger.GetBlock(height); err == nil {
 		if fork.Local, fork.Other = n.buildPublicBlock(local), n.buildPublicBlock(other); fork.Local.Hash == fork.Other.Hash {
@@ -160,7 +160,7 @@ func (n *node) lowerFork(higher *forkReport, other *protocol.CertifiedBlock) *fo
 	return fork
 }
 
-func (n *node) buildPublicBlock(block *protocol.CertifiedBlock) client.Block {
+func (n *replica) buildPublicBlock(block *protocol.CertifiedBlock) client.Block {
 	return client.Block{
 		Height: block.Header.Height, Hash: block.Header.Hash(n.network),
 		CertifiedHeader: protocol.CertifiedHeader{Header: block.Header, Certificate: block.Certificate},
@@ -168,7 +168,7 @@ func (n *node) buildPublicBlock(block *protocol.CertifiedBlock) client.Block {
 }
 
 // describeFork adds any fork to diagnosis, as its first cause.
-func (n *node) describeFork(diagnosis *client.Diagnosis) {
+func (n *replica) describeFork(diagnosis *client.Diagnosis) {
 	var cause string
 	if fork := n.fork.Load(); fork != nil {
 		diagnosis.Fork = &fork.Fork
@@ -188,7 +188,7 @@ func (n *node) describeFork(diagnosis *client.Diagnosis) {
 }
 
 // getForkHeight returns the lowest height at which two histories are known to differ, or 0.
-func (n *node) getForkHeight() uint64 {
+func (n *replica) getForkHeight() uint64 {
 	if fork := n.fork.Load(); fork != nil {
 		return fork.Height
 	}

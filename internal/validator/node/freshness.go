@@ -27,39 +27,48 @@ func (n *node) getConsortiumTime() time.Time {
 
 // GetFreshness implements api.Backend.
 func (n *node) GetFreshness() api.Freshness {
+	freshness := n.measureFreshness()
+	switch {
+	case errors.Is(freshness.Err, errForked):
+	case n.membership.Load().hasLeft:
+		freshness.Err = errNotRegistered
+	case freshness.Err == nil && n.isStalled() && n.isCutOff.Load():
+		freshness.Err = errCutOff
+	}
+	return freshness
+}
+
+// measureFreshness is the part of GetFreshness that does not depend on the role's links.
+func (n *replica) measureFreshness() api.Freshness {
 	header := &n.ledger.Head().Header
 	// A block that was applied a moment ago is old if it came from the disk or from catch-up.
-	timestampAge := n.getConsortiumTime().Sub(time.UnixMilli(int64(header.Timestamp + consensus.MaxClockSkew)))
+	timestampAge := n.role.getConsortiumTime().Sub(time.UnixMilli(int64(header.Timestamp + consensus.MaxClockSkew)))
 	freshness := api.Freshness{HeadAge: max(n.getBlockAge(), timestampAge)}
 	freshness.IsStalled = freshness.HeadAge > n.getStallTime()
-	lagBlocks := n.getLagBlocks()
+	lagBlocks := n.role.getLagBlocks()
 	freshness.IsBehind = lagBlocks > 0
 	switch {
 	case n.getForkHeight() > 0:
 		freshness.Err = errForked
-	case n.membership.Load().hasLeft:
-		freshness.Err = errNotRegistered
 	case n.isFarBehind(lagBlocks):
 		freshness.Err = fmt.Errorf("it is %d blocks and over %v behind", lagBlocks, maxCurrentLagTime)
-	case n.isStalled() && n.isCutOff.Load():
-		freshness.Err = errCutOff
 	}
 	return freshness
 }
 
 // isFarBehind reports whether lagBlocks exceeds the limits. The schedule gives the time that those blocks span, and the
 // head's age does if rounds are slower than the interval.
-func (n *node) isFarBehind(lagBlocks uint64) bool {
+func (n *replica) isFarBehind(lagBlocks uint64) bool {
 	if lagBlocks <= maxCurrentLagBlocks {
 		return false
 	}
 	header := &n.ledger.Head().Header
-	headAge := n.getConsortiumTime().Sub(time.UnixMilli(int64(header.Timestamp)))
+	headAge := n.role.getConsortiumTime().Sub(time.UnixMilli(int64(header.Timestamp)))
 	return lagBlocks > n.parameters.CountRounds(header, maxCurrentLagTime) || headAge > maxCurrentLagTime
 }
 
 // getRoundInterval returns the current interval.
-func (n *node) getRoundInterval() time.Duration {
+func (n *replica) getRoundInterval() time.Duration {
 	return n.parameters.GetRoundInterval(&n.ledger.Head().Header)
 }
 
@@ -78,3 +87,7 @@ func (n *node) getLagBlocks() uint64 {
 	height := n.ledger.Head().Header.Height
 	return max(n.syncer.GetTarget(), height) - height
 }
+
+func (n *node) getClaimedHeight() uint64 { return n.syncer.GetClaimedHeight() }
+
+func (n *node) raiseTarget(height uint64) { n.syncer.RaiseTarget(height) }

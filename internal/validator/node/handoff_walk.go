@@ -12,8 +12,8 @@ import (
 // handoffWalk follows the changes of the snapshot, from the head's. It skips the epochs without a change: a stake
 // quorum that could forge a later header under its snapshot could forge the next handoff as well.
 type handoffWalk struct {
-	node   *node
-	syncer *catchup.Syncer
+	node       *replica
+	downloader *catchup.Downloader
 	// set is certified for epoch.
 	epoch uint64
 	set   *verify.ValidatorSet
@@ -54,7 +54,7 @@ func (w *handoffWalk) verifyCertificate(block *protocol.CertifiedBlock) error {
 
 func (w *handoffWalk) followHandoff(ctx context.Context) error {
 	n := w.node
-	handoff, err := w.syncer.FetchHandoff(ctx, w.epoch, func(block *protocol.CertifiedBlock) error {
+	handoff, err := w.downloader.FetchHandoff(ctx, w.epoch, func(block *protocol.CertifiedBlock) error {
 		// An earlier block of the epoch would move the walk past the epoch of every header that exists yet.
 		height := block.Header.Height
 		if block.Header.NextSnapshotHash == block.Header.SnapshotHash || height != n.parameters.GetLastHeight(n.parameters.GetEpoch(height)) {
@@ -66,7 +66,7 @@ func (w *handoffWalk) followHandoff(ctx context.Context) error {
 		return fmt.Errorf("handoff from epoch %d: %w", w.epoch, err)
 	}
 	epoch := n.parameters.GetEpoch(handoff.Header.Height) + 1
-	snapshot, err := w.syncer.FetchSnapshot(ctx, epoch, handoff.Header.NextSnapshotHash)
+	snapshot, err := w.downloader.FetchSnapshot(ctx, epoch, handoff.Header.NextSnapshotHash)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 
 // historyPeers is the peer network as a ledger.HistoryPeers.
 type historyPeers struct {
-	*catchup.Syncer
+	*catchup.Downloader
 	// sets is its own, so that old epochs do not evict the current ones from node.sets.
 	sets *validatorSets
 }
@@ -22,14 +22,13 @@ func (p historyPeers) FetchBlock(ctx context.Context, height uint64) (*protocol.
 	return p.FetchHistory(ctx, height, p.VerifyCertificate)
 }
 
-func (n *node) runHistory(ctx context.Context) error {
-	n.tasks.Go(func() error { n.runFormerPeers(ctx); return nil })
-	n.ledger.Archiver.RunHistory(ctx, historyPeers{Syncer: n.syncer, sets: newValidatorSets(n.ledger)}, n.logger)
+func (n *replica) runHistory(ctx context.Context) error {
+	n.ledger.Archiver.RunHistory(ctx, historyPeers{Downloader: n.downloader, sets: newValidatorSets(n.ledger)}, n.logger)
 	return nil
 }
 
-func (c stateCollector) collectHistory(sink metricSink) {
-	status := c.node.ledger.Archiver.GetHistoryStatus()
+func (n *replica) collectHistory(sink metricSink) {
+	status := n.ledger.Archiver.GetHistoryStatus()
 	sink.addGauge("history_floor_height", "Highest block that is read from the archive, or from history/ without one.", float64(status.FloorHeight))
 	sink.addGauge("history_unchecked_blocks", "Blocks up to the floor whose segments are still to be found or fetched.", float64(status.UncheckedBlocks))
 	sink.addGauge("history_damaged_objects", "Missing or damaged history objects that await their replacement.", float64(status.DamagedCount))
@@ -44,11 +43,10 @@ func (c stateCollector) collectHistory(sink metricSink) {
 }
 
 // collectMissingHistory is 0 only if the validator has every block. isReady is read first, so it covers the ledger's state.
-func (c stateCollector) collectMissingHistory(sink metricSink, isReady bool) {
-	n := c.node
+func (n *replica) collectMissingHistory(sink metricSink, isReady bool) {
 	height := n.ledger.GetUnverifiedHeight()
-	if !isReady || n.isFarBehind(n.getLagBlocks()) {
-		height = max(n.syncer.GetTarget(), n.ledger.Head().Header.Height+1)
+	if lagBlocks := n.role.getLagBlocks(); !isReady || n.isFarBehind(lagBlocks) {
+		height = n.ledger.Head().Header.Height + max(lagBlocks, 1)
 	}
 	sink.addGauge("missing_history_height", "Highest block that may still have to be fetched; 0 once the validator has caught up and has all history.", float64(height))
 }

@@ -24,7 +24,7 @@ type metrics struct {
 	onTask          func(task string, duration time.Duration)
 }
 
-func newMetrics(n *node) *metrics {
+func newMetrics(n *replica) *metrics {
 	m := &metrics{
 		registry:  prometheus.NewRegistry(),
 		resources: n.options.resources,
@@ -41,7 +41,7 @@ func newMetrics(n *node) *metrics {
 			Name: "dovetail_consensus_dropped_messages_total", Help: "Consensus messages dropped before processing, and responses dropped before sending.",
 		}, []string{"cause"}),
 	}
-	m.registry.MustRegister(m.tasks, m.phases, m.droppedMessages, stateCollector{n})
+	m.registry.MustRegister(m.tasks, m.phases, m.droppedMessages, replicaCollector{n})
 	return m
 }
 
@@ -62,31 +62,44 @@ func (m *metrics) observeTask(task string, startTime time.Time) time.Time {
 	return now
 }
 
-// stateCollector reads the components' own gauges and counters at each scrape.
-type stateCollector struct{ node *node }
+// replicaCollector reads the components' own gauges and counters at each scrape.
+type replicaCollector struct{ node *replica }
 
 // Describe sends nothing, which makes this an unchecked collector.
-func (stateCollector) Describe(chan<- *prometheus.Desc) {}
+func (replicaCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
-func (c stateCollector) Collect(output chan<- prometheus.Metric) {
-	sink := metricSink(output)
-	c.collectHealth(sink)
-	c.collectVersions(sink)
-	c.collectConsensus(sink)
+func (c replicaCollector) Collect(output chan<- prometheus.Metric) {
+	n, sink := c.node, metricSink(output)
+	n.collectHealth(sink)
+	n.collectVersions(sink)
+	n.collectStorage(sink)
+	n.collectDisk(sink)
+	n.collectHistory(sink)
+	n.collectAllowances(sink)
+	n.collectResources(sink)
+	n.role.collectLinks(sink)
+	n.role.collectProtocol(sink)
+}
+
+// stateCollector has the metrics that only a validator has.
+type stateCollector struct{ node *node }
+
+func (n *node) collectLinks(sink metricSink) {
+	c := stateCollector{n}
 	c.collectTransport(sink)
 	c.collectFetcher(sink)
-	c.collectStorage(sink)
-	c.collectDisk(sink)
-	c.collectHistory(sink)
-	c.collectAllowances(sink)
-	c.collectResources(sink)
+}
+
+func (n *node) collectProtocol(sink metricSink) {
+	c := stateCollector{n}
+	c.collectConsensus(sink)
 	c.collectDataPlane(sink)
 }
 
 // unavailableCollector has the metrics that need no ledger.
 type unavailableCollector struct {
-	stateCollector
+	replicaCollector
 	download *checkpointDownload
 }
 
@@ -95,10 +108,9 @@ func (c unavailableCollector) Collect(output chan<- prometheus.Metric) {
 	sink := metricSink(output)
 	sink.addFlag("ready", readyHelp, false)
 	sink.addFlag("voting", votingHelp, false)
-	c.collectMissingHistory(sink, false)
-	c.collectTransport(sink)
-	c.collectFetcher(sink)
-	c.collectDisk(sink)
+	c.node.collectMissingHistory(sink, false)
+	c.node.role.collectLinks(sink)
+	c.node.collectDisk(sink)
 	if c.download != nil {
 		sink.addCounter("checkpoint_downloaded_bytes", "Bytes of the checkpoint that is being loaded.", uint64(c.download.getByteCount()))
 	}
@@ -130,21 +142,20 @@ func (s metricSink) addFlag(name, help string, isSet bool, label ...string) {
 	}
 }
 
-func (c stateCollector) collectHealth(sink metricSink) {
-	diagnosis := c.node.Diagnose()
-	isReady := c.node.MayShowHead()
+func (n *replica) collectHealth(sink metricSink) {
+	diagnosis := n.role.Diagnose()
+	isReady := n.role.MayShowHead()
 	sink.addFlag("ready", readyHelp, isReady)
 	if isReady {
-		sink.addGauge("height", "Height of the latest applied block.", float64(c.node.ledger.Head().Header.Height))
+		sink.addGauge("height", "Height of the latest applied block.", float64(n.ledger.Head().Header.Height))
 	}
 	sink.addGauge("block_age_seconds", "Time since the latest block was applied.", float64(diagnosis.BlockAgeMillis)/1000)
-	sink.addGauge("round_interval_seconds", "Round interval of the network.", c.node.getRoundInterval().Seconds())
+	sink.addGauge("round_interval_seconds", "Round interval of the network.", n.getRoundInterval().Seconds())
 	sink.addGauge("lag_blocks", "Certified blocks not yet applied.", float64(diagnosis.LagBlocks))
-	sink.addGauge("reachable_stake_ratio", "Share of stake that answers, this validator included.", float64(diagnosis.ReachableStake)/float64(diagnosis.TotalStake))
+	sink.addGauge("reachable_stake_ratio", "Share of stake that answers, this validator included.", float64(diagnosis.ReachableStake)/float64(max(diagnosis.TotalStake, 1)))
 	sink.addGauge("beacon_reachable_shares", "Beacon shares of firms with a reachable validator.", float64(diagnosis.Beacon.ReachableShares))
 	sink.addGauge("beacon_threshold_shares", "Beacon shares that a seed needs.", float64(diagnosis.Beacon.Threshold))
-	sink.addFlag("beacon_shares_missing", "1 if the key directory lacks the firm's beacon shares.", c.node.lacksShares())
-	sink.addGauge("fork_height", "Lowest known height with two certified blocks; 0 if there is none.", float64(c.node.getForkHeight()))
+	sink.addGauge("fork_height", "Lowest known height with two certified blocks; 0 if there is none.", float64(n.getForkHeight()))
 	sink.addGauge("equivocators", "Validators against which proof of equivocation is stored.", float64(len(diagnosis.Equivocators)))
 	sink.addGauge("pending_transfers", "Transfers accepted here and not yet certified.", float64(diagnosis.PendingTransfers))
 	sink.addGauge("oldest_pending_transfer_age_seconds", "Age of the oldest transfer accepted here and not yet certified.", float64(diagnosis.OldestPendingAgeMillis)/1000)
@@ -154,6 +165,7 @@ func (c stateCollector) collectConsensus(sink metricSink) {
 	status, _ := c.node.getConsensusStatus()
 	counters := &status.Counters
 	sink.addFlag("voting", votingHelp, status.IsVoting)
+	sink.addFlag("beacon_shares_missing", "1 if the key directory lacks the firm's beacon shares.", c.node.lacksShares())
 	sink.addGauge("priority_timeout_seconds", "Current wait for priorities.", status.PriorityTimeout.Seconds())
 	sink.addFlag("clock_synchronized", "1 if the kernel or the configuration confirms the wall clock.", c.node.options.IsClockSynchronized())
 	sink.addGauge("clock_offset_seconds", "Correction applied to the wall clock to follow peers.", status.ClockOffset.Seconds())
@@ -202,9 +214,9 @@ func (c stateCollector) collectFetcher(sink metricSink) {
 	sink.addCounter("fetch_sent_refusals", "Peers' download requests that this validator refused.", statistics.SentRefusals)
 }
 
-func (c stateCollector) collectAllowances(sink metricSink) {
-	allowances := c.node.ledger.GetAllowances()
-	for _, firm := range c.node.ledger.Head().Registry.Firms {
+func (n *replica) collectAllowances(sink metricSink) {
+	allowances := n.ledger.GetAllowances()
+	for _, firm := range n.ledger.Head().Registry.Firms {
 		if state := allowances.Get(ledger.AllowanceKey{Firm: firm.ID}); state.Burst > 0 && !firm.IsRemoved {
 			sink.addGauge("allowance_remaining_transfers", "Transfers that are left of a firm's burst; negative if it is overdrawn.",
 				float64(state.CountRemaining()), "firm", strconv.Itoa(int(firm.ID)))
@@ -212,19 +224,19 @@ func (c stateCollector) collectAllowances(sink metricSink) {
 	}
 }
 
-func (c stateCollector) collectStorage(sink metricSink) {
-	statistics := c.node.ledger.GetStatistics()
+func (n *replica) collectStorage(sink metricSink) {
+	statistics := n.ledger.GetStatistics()
 	sink.addGauge("pending_batch_bytes", "Bytes of batches held and not yet certified.", float64(statistics.PendingBatchBytes))
-	c.collectMissingHistory(sink, c.node.MayShowHead())
+	n.collectMissingHistory(sink, n.role.MayShowHead())
 	sink.addGauge("damaged_records", "Stored records that await a peer's copy.", float64(statistics.DamagedCount))
 	for result, count := range statistics.ResultCounts {
 		sink.addCounter("entries", "Entries applied, by result code.", count, "result", result.String())
 	}
 }
 
-func (c stateCollector) collectDisk(sink metricSink) {
+func (n *replica) collectDisk(sink metricSink) {
 	var disk unix.Statfs_t
-	if unix.Statfs(c.node.config.DataDirectory, &disk) == nil {
+	if unix.Statfs(n.config.DataDirectory, &disk) == nil {
 		sink.addGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.Bavail)*float64(disk.Bsize))
 		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(disk.Blocks)*float64(disk.Bsize))
 	}

@@ -18,7 +18,7 @@ const (
 )
 
 // runRepairs replaces each damaged record with a peer's copy, until ctx ends.
-func (n *node) runRepairs(ctx context.Context) error {
+func (n *replica) runRepairs(ctx context.Context) error {
 	for {
 		var repairs errgroup.Group
 		repairs.SetLimit(maxConcurrentRepairs)
@@ -38,11 +38,11 @@ func (n *node) runRepairs(ctx context.Context) error {
 	}
 }
 
-func (n *node) repairDamage(parent context.Context, damage ledger.Damage) (err error) {
+func (n *replica) repairDamage(parent context.Context, damage ledger.Damage) (err error) {
 	ctx, cancel := context.WithTimeout(parent, repairTimeout)
 	defer cancel()
 	if damage.IsBlock() {
-		_, err = n.syncer.FetchBlock(ctx, damage.Height, func(block *protocol.CertifiedBlock) error {
+		_, err = n.downloader.FetchBlock(ctx, damage.Height, func(block *protocol.CertifiedBlock) error {
 			if block.Header.Height != damage.Height {
 				return fmt.Errorf("block has height %d, expected %d", block.Header.Height, damage.Height)
 			}
@@ -53,7 +53,7 @@ func (n *node) repairDamage(parent context.Context, damage ledger.Damage) (err e
 		})
 	} else {
 		var batch *protocol.Batch
-		if batch, err = n.syncer.FetchBatch(ctx, damage.Height, damage.Batch); err == nil {
+		if batch, err = n.downloader.FetchBatch(ctx, damage.Height, damage.Batch); err == nil {
 			err = n.ledger.Repairer.RepairBatch(damage.Height, batch.Encoded)
 		}
 	}
@@ -66,13 +66,13 @@ func (n *node) repairDamage(parent context.Context, damage ledger.Damage) (err e
 }
 
 // readHeadBlock takes a peer's copy of the head's block if that is damaged, missing or in an archive that does not answer.
-func (n *node) readHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, error) {
+func (n *replica) readHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, error) {
 	for head := n.ledger.Head(); ; {
 		block, err := n.ledger.GetLoggedBlock(head.Header.Height)
 		if !ledger.IsBlockUnavailable(err) {
 			return block, err
 		}
-		block, err = n.syncer.FetchBlock(ctx, head.Header.Height, func(block *protocol.CertifiedBlock) error {
+		block, err = n.downloader.FetchBlock(ctx, head.Header.Height, func(block *protocol.CertifiedBlock) error {
 			if hash := block.Header.Hash(n.network); hash != head.Hash {
 				return fmt.Errorf("block %d has hash %s, expected %s", head.Header.Height, hash, head.Hash)
 			}

@@ -30,7 +30,7 @@ func newResource(name, subject string, remaining, capacity int64) client.Resourc
 }
 
 // listResources returns what can run out or lapse. Of the firms' keys and account ranges, it has only those that are low.
-func (n *node) listResources() (resources []client.Resource) {
+func (n *replica) listResources() (resources []client.Resource) {
 	if certificate := n.apiListener.GetCertificate(); certificate != nil {
 		remaining, validity := certificate.NotAfter.Sub(n.options.WallClock()), certificate.NotAfter.Sub(certificate.NotBefore)
 		resources = append(resources, client.Resource{
@@ -50,7 +50,9 @@ func (n *node) listResources() (resources []client.Resource) {
 	if info, err := os.Stat("/proc/self/fd"); err == nil && info.Size() > 0 && unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
 		resources = append(resources, newResource(client.ResourceDescriptors, "", int64(limit.Cur)-info.Size(), int64(limit.Cur)))
 	}
-	resources = append(resources, newBufferResource("receive", n.bufferSizes.ReceiveBytes), newBufferResource("send", n.bufferSizes.SendBytes))
+	if sizes := n.bufferSizes; sizes != nil {
+		resources = append(resources, newBufferResource("receive", sizes.ReceiveBytes), newBufferResource("send", sizes.SendBytes))
+	}
 	return append(resources, n.listLedgerResources()...)
 }
 
@@ -60,7 +62,7 @@ func newBufferResource(direction string, byteCount int) client.Resource {
 	}
 }
 
-func (n *node) listLedgerResources() []client.Resource {
+func (n *replica) listLedgerResources() []client.Resource {
 	current, allowances := n.ledger.Head().Registry, n.ledger.GetAllowances()
 	countRest := func(name, subject string, usedCount, limit int) client.Resource {
 		return newResource(name, subject, int64(limit-usedCount), int64(limit))
@@ -99,7 +101,7 @@ func (n *node) listLedgerResources() []client.Resource {
 }
 
 // listDiagnosedResources returns the resources of this host, and those of the ledger that are low.
-func (n *node) listDiagnosedResources() (resources []client.Resource) {
+func (n *replica) listDiagnosedResources() (resources []client.Resource) {
 	for _, resource := range n.listResources() {
 		if resource.Name == client.ResourceDisk {
 			resource.Remaining -= resource.Remaining % diskRoundingBytes
@@ -112,7 +114,7 @@ func (n *node) listDiagnosedResources() (resources []client.Resource) {
 }
 
 // logLowResources warns of each low resource once in resourceLogInterval. logTimes has the time of each last warning.
-func (n *node) logLowResources(logTimes map[[2]string]time.Time) {
+func (n *replica) logLowResources(logTimes map[[2]string]time.Time) {
 	for _, resource := range n.listResources() {
 		if key := [2]string{resource.Name, resource.Subject}; resource.IsLow && time.Since(logTimes[key]) >= resourceLogInterval {
 			logTimes[key] = time.Now()
@@ -121,9 +123,9 @@ func (n *node) logLowResources(logTimes map[[2]string]time.Time) {
 	}
 }
 
-func (c stateCollector) collectResources(sink metricSink) {
-	sink.addCounter("dropped_log_lines", "Log lines that standard error did not take in time.", c.node.options.LogOutput.CountDroppedLines())
-	for _, resource := range c.node.listResources() {
+func (n *replica) collectResources(sink metricSink) {
+	sink.addCounter("dropped_log_lines", "Log lines that standard error did not take in time.", n.options.LogOutput.CountDroppedLines())
+	for _, resource := range n.listResources() {
 		labels := []string{"resource", "subject", resource.Name, resource.Subject}
 		// Current counts of these could show that a block is being built. The process_ and dovetail_disk_ metrics have them.
 		if resource.Name != client.ResourceDescriptors && resource.Name != client.ResourceDisk && resource.Name != client.ResourceInodes {

@@ -13,7 +13,7 @@ func TestRequestsOfManySmallValidatorsCannotFillTheLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		messenger := new(countingMessenger)
 		n := &node{messenger: messenger, messages: newSkewedQueue(), responses: newResponseLimiter()}
-		n.metrics = newMetrics(n)
+		n.metrics = newMetrics(&n.replica)
 		trySend := func(peer protocol.ValidatorID, message consensus.Message) bool {
 			count := messenger.messageCount.Load()
 			n.performAction(t.Context(), consensus.Send{To: []protocol.ValidatorID{peer}, Message: message})

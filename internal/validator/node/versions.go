@@ -11,7 +11,7 @@ import (
 )
 
 // checkVersion returns an error if this release cannot continue after head, and warns if it soon cannot.
-func (n *node) checkVersion(head *ledger.Head) error {
+func (n *replica) checkVersion(head *ledger.Head) error {
 	pending, isPending := head.Registry.Schedule.FindPending(n.parameters.GetEpoch(head.Header.Height + 1))
 	if isPending && !pending.Version.IsSupported() {
 		n.logger.Warn("this release lacks a scheduled protocol version, and will stop at its first height",
@@ -66,9 +66,9 @@ func (n *node) ReportVersions() client.Versions {
 	return versions
 }
 
-func (c stateCollector) collectVersions(sink metricSink) {
-	versions := c.node.ReportVersions()
-	totalStake := float64(versions.TotalStake)
+func (n *replica) collectVersions(sink metricSink) {
+	versions := n.role.ReportVersions()
+	totalStake := float64(max(versions.TotalStake, 1))
 	sink.addGauge("build_info", "1, with this validator's release and the highest protocol version that it supports.", 1,
 		"release", "latest_version", versions.Release, versions.LatestVersion.String())
 	sink.addGauge("protocol_version", "Protocol version of the next block.", float64(versions.Active.Number()))
