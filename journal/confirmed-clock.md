@@ -16,10 +16,17 @@ elapsed-time reports, an allowance at restarts and proposals dated by slower pee
 | `STA_UNSYNC` in place of the error bound | Not built. systemd's source notes that a time service may leave it set |
 
 **Cost.** If under a tenth of stake has a confirmed clock after a restart, the ledger waits. A warning, an alert and the diagnosis say so from the first start on such a host.
-Without elapsed-time reports, a needed validator with a wrongly confirmed slow clock stops payments after a long halt, which is a known issue. Without the start check, over two thirds of stake that start with a wrongly confirmed clock move ledger time.
+Without elapsed-time reports, a needed validator with a wrongly confirmed slow clock stops payments after a long halt, which is a known issue. Over two thirds of stake that start with a clock which their kernels wrongly confirm move ledger time.
 
-A validator on a loopback address counts as confirmed, so the script `core-start-ahead-moves-ledger-time`, which gives the processes of a development network different clocks, fails where 78705e4 passed it.
-Passing it takes the start check again, at least for clocks that only the configuration confirms.
+**A declared clock keeps the start check.** At first `trust_clock` and a loopback address confirmed a clock outright, and `core-start-ahead-moves-ledger-time` failed where 78705e4 had passed it.
+The configuration says nothing about this boot, so such a clock is used only if it is near the head, if no tenth of stake is silent, or after 5 s. An earlier tenth overrules it for 5 minutes.
+
+| Option | Result |
+| --- | --- |
+| Wait only for a peer whose clock is near the head | By reasoning: fails after any halt over 55 s, in which no clock is near |
+| Check every clock, as 78705e4 did | Not built. A faulty tenth could hold back the time of synchronized hosts, and their restarts would wait |
+| Set the clock back, with no other change | The peers' reports from their own checks then confirmed the wrong wall clock again. They do not count for 5 minutes |
+| A declared clock that is slow takes the later time of a third of stake | Not built. It would resume payments after a halt, but a third of stake could then move ledger time for good |
 
 **Deleting all five rules failed** for clocks that a wrong time server confirms. The tests missed it, because their wrong clocks had become unsynchronized.
 

@@ -34,3 +34,36 @@ func TestUnsynchronizedClocksOfAQuorumKeepLedgerTime(t *testing.T) {
 	}
 	expectTrueTime(t, runScenario(t, scenario).Blocks)
 }
+
+// 80% of stake restarts with declared clocks that are an hour ahead, and the only correct clock starts lateness later.
+func TestDeclaredClocksOfAQuorumKeepLedgerTime(t *testing.T) {
+	t.Parallel()
+	for _, haltDuration := range []time.Duration{2 * time.Second, 24 * time.Hour} {
+		for _, lateness := range []time.Duration{0, 4 * time.Second} {
+			scenario := NewScenario(1, 5, WANLinks)
+			ids, restartTime := scenario.ListValidators(), steadyTime+haltDuration
+			scenario.Stakes[0], scenario.HealAt, scenario.DeclaresClocks = slices.Repeat([]uint64{1}, 5), restartTime+time.Minute, true
+			scenario.Faults = []Fault{
+				{Kind: Crash, At: steadyTime, Duration: haltDuration, Targets: ids[:4]},
+				{Kind: Crash, At: steadyTime, Duration: haltDuration + lateness, Targets: ids[4:]},
+				{Kind: SkewClock, At: steadyTime + time.Second, Duration: haltDuration + 30*time.Second, Targets: ids[:4], Offset: time.Hour},
+			}
+			result := runScenario(t, scenario)
+			expectTrueTime(t, result.Blocks)
+			expectAtMost(t, "resume time", getResumeTime(result, restartTime), maxResumeTime)
+		}
+	}
+}
+
+func TestDeclaredClocksResumeAfterALongHalt(t *testing.T) {
+	t.Parallel()
+	for silentCount, limit := range []time.Duration{3 * time.Second, maxResumeTime} {
+		scenario := NewScenario(1, 5, WANLinks)
+		scenario.Stakes[0], scenario.HealAt, scenario.DeclaresClocks = slices.Repeat([]uint64{1}, 5), 24*time.Hour, true
+		scenario.SetBehavior(Silent, scenario.ListValidators()[:silentCount]...)
+		scenario.Faults = []Fault{{Kind: Crash, At: steadyTime, Duration: scenario.HealAt, Targets: scenario.ListValidators()}}
+		result := runScenario(t, scenario)
+		expectTrueTime(t, result.Blocks)
+		expectAtMost(t, "resume time", getResumeTime(result, scenario.HealAt), limit)
+	}
+}

@@ -41,6 +41,8 @@ var mutations = []sourceMutation{
 	{"clock_rule", "clock.go", "limit))+MaxClockSkew", "limit))+1000*MaxClockSkew"},
 	{"minority_clock_bound", "clock.go", " && origin <= c.wallOrigin+maxClockStep", ""},
 	{"confirmed_clock", "clock.go", "return c.source != sourceNone", "return true"},
+	{"declared_clock_dissent", "clock.go", "case lag > maxPeerLead:", "case lag < 0:"},
+	{"declared_clock_wait", "clock.go", "epoch.includesTenthOfStake(silentStake) &&", "silentStake < 0 &&"},
 	{"agreement_of_peer_clocks", "clock.go", "computeDistance(peer.origin, origin) <= MaxClockSkew", "peer.origin >= origin"},
 	{"sync_before_prepare", "stake_vote.go", "c.castVote(&r.period.prepare)", "c.castVote(&r.period.prepare)\nc.signVote(&r.period.prepare)"},
 	{"sync_before_commit", "stake_vote.go", "c.castVote(&p.commit)", "c.castVote(&p.commit)\nc.signVote(&p.commit)"},

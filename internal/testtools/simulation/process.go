@@ -78,7 +78,7 @@ func (p *process) readClocks() consensus.Instant {
 	return consensus.Instant{
 		Monotonic:      p.now,
 		Wall:           startTime + protocol.Time((p.now + p.clockOffset).Milliseconds()),
-		IsSynchronized: p.clockOffset == 0 || p.hasWrongTimeServer,
+		IsSynchronized: p.clockOffset == 0 || p.hasWrongTimeServer || p.DeclaresClocks,
 	}
 }
 
@@ -98,6 +98,7 @@ func (p *process) start() {
 		Head:            p.getBlock(p.disk.height),
 		Record:          p.disk.record,
 		Seed:            p.disk.seed,
+		IsClockDeclared: p.DeclaresClocks,
 		BeganEmpty:      p.disk.beganEmpty,
 		GetVersion:      p.getVersionOfEpoch,
 		GetCryptography: p.getCryptography,

@@ -44,6 +44,8 @@ type Scenario struct {
 	// RecoveredValidators replaces SlowValidators from RecoverAt on, unless that is 0.
 	RecoveredValidators map[protocol.ValidatorID]Slowness
 	RecoverAt           time.Duration
+	// DeclaresClocks makes every validator count its clock as synchronized by its configuration, also a wrong one.
+	DeclaresClocks bool
 	// StartSpread is the time over which the validators first start.
 	StartSpread time.Duration
 	Faults      []Fault

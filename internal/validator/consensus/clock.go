@@ -22,6 +22,8 @@ const (
 	// maxTimestampLag is how far a new block's timestamp may be behind the local clock. It admits the proposals of every
 	// clock that accepts the local ones.
 	maxTimestampLag = maxPeerLead + MaxClockSkew
+	// startCheckDuration is the time after the restart procedure in which a late peer can still contradict a declared clock.
+	startCheckDuration = 5 * time.Second
 	// maxPeerTime keeps the arithmetic on peers' times from overflowing.
 	maxPeerTime = 1 << 48
 	// The schedule follows the local clock if certified timestamps arrive between these ages, and otherwise assumes
@@ -45,6 +47,13 @@ const (
 // clock derives the time that consensus uses from the monotonic clock, and follows the wall clock only where
 // that is plausible. An origin is a clock's reading at monotonic time 0.
 type clock struct {
+	// isUnchecked means that the clock is declared, and that its start check has not ended; see checkDeclaredClock.
+	isUnchecked bool
+	// checkEnd is 0 until the restart procedure is complete.
+	checkEnd time.Duration
+	// contradictedUntil is when the peers that shared a clock which failed that check count again.
+	contradictedUntil time.Duration
+
 	source    clockSource
 	monotonic time.Duration
 	origin    protocol.Time
@@ -80,8 +89,9 @@ func computeOrigin(reading protocol.Time, monotonic time.Duration) protocol.Time
 
 func computeDistance(a, b protocol.Time) protocol.Time { return max(a-b, b-a) }
 
-func newClock(now Instant) clock {
+func newClock(now Instant, isDeclared bool) clock {
 	c := clock{
+		isUnchecked:   isDeclared,
 		samples:       percentile.NewWindow[protocol.Time](clockSampleCount),
 		skewedPeers:   make(map[protocol.ValidatorID]peerClock),
 		probedOrigins: make(map[protocol.ValidatorID]protocol.Time),
@@ -99,7 +109,7 @@ func (c *clock) addReading(now Instant) {
 	if c.followsWallClock(now.IsSynchronized) {
 		c.origin = observed
 	}
-	if now.IsSynchronized {
+	if now.IsSynchronized && !c.isUnchecked {
 		c.source = sourceHost
 	}
 }
@@ -108,7 +118,7 @@ func (c *clock) followsWallClock(isSynchronized bool) bool {
 	switch {
 	case c.source == sourceNone || computeDistance(c.wallOrigin, c.origin) <= maxClockStep:
 		return true
-	case c.wallOrigin > c.origin && c.wallOrigin <= c.peerOrigin+maxClockStep:
+	case c.wallOrigin > c.origin && c.wallOrigin <= c.peerOrigin+maxClockStep && c.monotonic >= c.contradictedUntil:
 		// The jump corrects a clock that was behind those of peers. A halted ledger would not show that.
 		return true
 	case !isSynchronized:
@@ -129,7 +139,7 @@ func (c *clock) getTime() protocol.Time { return c.readAt(c.origin) }
 
 // getReportedTime returns the value of StatusReply.Time.
 func (c *clock) getReportedTime() protocol.Time {
-	if !c.isConfirmed() {
+	if !c.isConfirmed() && !c.isUnchecked {
 		return 0
 	}
 	return c.getTime()
@@ -191,6 +201,11 @@ func (c *clock) comparePeerClocks(epoch *epochState) {
 			origins[id] = peer.origin
 		}
 	}
+	if c.isUnchecked {
+		if c.checkDeclaredClock(epoch, origins); c.isUnchecked {
+			return
+		}
+	}
 	honestOrigin := findHonestValue(epoch, origins)
 	// A late reply makes a peer's clock seem earlier, so a clock that follows peers only advances.
 	if c.source == sourceNone || c.source == sourcePeers && honestOrigin > c.origin+maxClockStep {
@@ -199,15 +214,41 @@ func (c *clock) comparePeerClocks(epoch *epochState) {
 	if c.source == sourceNone && honestOrigin == 0 {
 		c.adoptMinorityOrigin(epoch, origins)
 	}
-	lags := make(map[protocol.ValidatorID]protocol.Time)
-	for id, origin := range origins {
-		lags[id] = max(c.origin-origin, 0)
-	}
-	c.peerOrigin, c.peerLag = 0, findHonestValue(epoch, lags)
+	c.peerOrigin, c.peerLag = 0, findHonestValue(epoch, c.computeLags(origins))
 	if honestOrigin > c.origin {
 		c.peerOrigin = honestOrigin
 	}
 }
+
+// computeLags returns the time by which each of origins is behind the local one, or 0.
+func (c *clock) computeLags(origins map[protocol.ValidatorID]protocol.Time) map[protocol.ValidatorID]protocol.Time {
+	lags := make(map[protocol.ValidatorID]protocol.Time, len(origins))
+	for id, origin := range origins {
+		lags[id] = max(c.origin-origin, 0)
+	}
+	return lags
+}
+
+// checkDeclaredClock confirms a clock that only the configuration declares correct. One that would move ledger time far
+// waits until no tenth of stake can still report an earlier time. If a tenth does, the wall clock counts as having just jumped.
+func (c *clock) checkDeclaredClock(epoch *epochState, origins map[protocol.ValidatorID]protocol.Time) {
+	silentStake := epoch.GetTotalStake()
+	for _, validator := range epoch.GetSnapshot().Validators {
+		if _, hasReported := origins[validator.ID]; hasReported || epoch.isSelf(validator.ID) {
+			silentStake -= validator.Stake
+		}
+	}
+	switch lag := findValueOfStake(epoch, c.computeLags(origins), epoch.includesTenthOfStake); {
+	case c.origin-c.ledgerOrigin <= maxPeerLead:
+	case lag > maxPeerLead:
+		c.origin, c.wallStableAt, c.contradictedUntil = max(c.origin-lag, c.ledgerOrigin), c.monotonic, c.monotonic+clockHoldDuration
+	case epoch.includesTenthOfStake(silentStake) && (c.checkEnd == 0 || c.monotonic < c.checkEnd):
+		return
+	}
+	c.source, c.isUnchecked = sourceHost, false
+}
+
+func (e *epochState) includesTenthOfStake(stake uint64) bool { return 10*stake >= e.GetTotalStake() }
 
 // adoptPeerOrigin takes origin, which an honest clock has reached, if an honest clock is also near it. Faulty stake
 // could otherwise choose any earlier time.
@@ -226,7 +267,7 @@ func (c *clock) adoptPeerOrigin(epoch *epochState, origin protocol.Time) {
 // adoptMinorityOrigin takes the time of a tenth of stake, if the wall clock has reached it too. That stake may be faulty,
 // so it can only select an earlier time than the host's.
 func (c *clock) adoptMinorityOrigin(epoch *epochState, origins map[protocol.ValidatorID]protocol.Time) {
-	origin := findValueOfStake(epoch, origins, func(stake uint64) bool { return 10*stake >= epoch.GetTotalStake() })
+	origin := findValueOfStake(epoch, origins, epoch.includesTenthOfStake)
 	if origin != 0 && origin <= c.wallOrigin+maxClockStep {
 		c.source, c.origin = sourcePeers, origin
 	}
@@ -286,18 +327,14 @@ func (c *clock) addProbedTime(peer protocol.ValidatorID, peerTime protocol.Time,
 // getVerifiedOrigin returns the origin, corrected by the samples. It is set back by more than maxClockStep only as far as
 // the clocks of an honest third of stake are behind.
 func (c *clock) getVerifiedOrigin(epoch *epochState) protocol.Time {
-	leads := make(map[protocol.ValidatorID]protocol.Time, len(c.probedOrigins))
-	for id, origin := range c.probedOrigins {
-		leads[id] = c.origin - origin
-	}
-	lead := max(findHonestValue(epoch, leads), 0) + maxClockStep
+	lead := findHonestValue(epoch, c.computeLags(c.probedOrigins)) + maxClockStep
 	return c.origin + max(c.getScheduleOffset(), -lead)
 }
 
 // describeConflict returns the value of Status.ClockConflict.
 func (c *clock) describeConflict() string {
 	switch {
-	case !c.isConfirmed():
+	case !c.isConfirmed() && !c.isUnchecked:
 		return "This host's clock is not synchronized, and too few peers have reported a confirmed time, so this validator " +
 			"neither proposes nor votes for a new block. Synchronize the clock, or check it and set trust_clock in the configuration."
 	case c.peerOrigin != 0 && c.isTooLate(c.readAt(c.peerOrigin)):

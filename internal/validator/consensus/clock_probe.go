@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -35,6 +36,7 @@ func (c *Core) advanceClockProbe() {
 	interval := leadProbeInterval
 	if !c.clock.isConfirmed() {
 		interval = unconfirmedProbeInterval
+		c.clock.checkEnd = cmp.Or(c.clock.checkEnd, c.now+startCheckDuration)
 		c.clock.comparePeerClocks(epoch)
 	}
 	c.setTimer(&prober.probeAt, interval)

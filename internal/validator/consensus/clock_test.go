@@ -152,3 +152,23 @@ func TestUnconfirmedClockTakesTheTimeOnWhichAThirdOfStakeAgrees(t *testing.T) {
 		expectSent[*consensus.PrepareVote](f, test.isPrepared, "with "+test.name)
 	}
 }
+
+func TestDeclaredClockFarAheadOfTheHeadWaitsForAnEarlierTime(t *testing.T) {
+	const lag protocol.Time = 3_600_000
+	for _, hasDissent := range []bool{false, true} {
+		f := newFixture(t, 9)
+		f.config.Head.Header.Timestamp, f.config.IsClockDeclared = initialWall-haltMillis, true
+		f.start()
+		f.replyFrom(1, 8, consensus.StatusReply{})
+		f.applyBlock()
+		f.applyBlock()
+		f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
+		f.wait(4 * time.Second)
+		expectSent[*consensus.PrepareVote](f, false, "while a ninth of stake has reported no time")
+		if hasDissent {
+			f.receive(8, &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: f.readClocks().Wall - lag})
+		}
+		f.wait(2 * time.Second)
+		expectSent[*consensus.PrepareVote](f, !hasDissent, "after the start check")
+	}
+}

@@ -38,6 +38,8 @@ type Config struct {
 	// procedure finds a certified block, the data directory counts as empty, unless ClaimTime precedes block 1.
 	AwaitsLaunch bool
 	ClaimTime    protocol.Time
+	// IsClockDeclared means that Instant.IsSynchronized comes from the configuration, and not from a time service.
+	IsClockDeclared bool
 	// Nonce must be unpredictable and new at every start.
 	Nonce Nonce
 	// GetCryptography is called once for each epoch, from that of the head to the one after that of the
@@ -108,7 +110,7 @@ func New(config Config, now Instant) (*Core, error) {
 		extension:       newExtensionState(),
 		overlap:         overlapState{startedRounds: make(map[protocol.Hash]uint64)},
 		failures:        make(map[protocol.ValidatorID]int),
-		clock:           newClock(now),
+		clock:           newClock(now, config.IsClockDeclared),
 		now:             now.Monotonic,
 
 		firstUnansweredProbeTimes: make(map[protocol.ValidatorID]time.Duration),

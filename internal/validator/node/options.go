@@ -21,12 +21,14 @@ type Options struct {
 	WallClock func() time.Time
 	// LogOutput gets the lines of the default Logger. Its own default is a queue before standard error.
 	LogOutput *logqueue.Writer
-	// Logger must not block, because the validator's loops call it.
 	// IsClockSynchronized reports whether something confirms WallClock. It must be safe for concurrent use.
 	IsClockSynchronized func() bool
-	Logger              *slog.Logger
-	WrapSocket          func(transport.Socket) transport.Socket
-	WrapTransport       func(transport.Messenger) transport.Messenger
+	// isClockDeclared means that only the configuration confirmed WallClock at the start.
+	isClockDeclared bool
+	// Logger must not block, because the validator's loops call it.
+	Logger        *slog.Logger
+	WrapSocket    func(transport.Socket) transport.Socket
+	WrapTransport func(transport.Messenger) transport.Messenger
 	// MinCheckpointLead is the number of blocks by which a checkpoint must lead the head to be downloaded.
 	MinCheckpointLead uint64
 	// WrapListener applies to the listener of Config.APIAddress.
@@ -63,6 +65,7 @@ func (o *Options) setDefaults(config *Config) {
 	}
 	if o.IsClockSynchronized == nil {
 		trustsClock := config.trustsClock()
+		o.isClockDeclared = trustsClock && !isKernelClockSynchronized()
 		o.IsClockSynchronized = func() bool { return trustsClock || isKernelClockSynchronized() }
 	}
 	if o.OnTask == nil {
