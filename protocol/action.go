@@ -43,7 +43,8 @@ const (
 	ActionSetAllowance          // Firm, Allowance; governance
 
 	// From protocol version 5.
-	ActionSetRoundInterval // RoundIntervalMillis; governance
+	ActionSetRoundInterval   // RoundIntervalMillis; governance
+	ActionSetInstantPayments // AnswersInstantPayments
 )
 
 var actionTypeNames = []string{
@@ -55,7 +56,7 @@ var actionTypeNames = []string{
 	"set_encryption_key",
 	"set_settlement_agent", "remove_settlement_agent",
 	"set_allowance",
-	"set_round_interval",
+	"set_round_interval", "set_instant_payments",
 }
 
 // NeedsGovernance reports whether the action belongs in a Proposal rather than an Administration.
@@ -99,7 +100,8 @@ type Action struct {
 	Agent         *SettlementAgent `json:"agent,omitzero"`
 	Allowance     Allowance        `json:"allowance,omitzero"`
 
-	RoundIntervalMillis uint32 `json:"round_interval_ms,omitzero"`
+	RoundIntervalMillis    uint32 `json:"round_interval_ms,omitzero"`
+	AnswersInstantPayments bool   `json:"answers_instant_payments,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -172,6 +174,8 @@ func (a *Action) Code(c *codec.Coder) {
 		a.Allowance.Code(c)
 	case ActionSetRoundInterval:
 		codec.Uint32(c, &a.RoundIntervalMillis)
+	case ActionSetInstantPayments:
+		c.Bool(&a.AnswersInstantPayments)
 	default:
 		c.Fail(fmt.Errorf("unknown action type %d", uint8(a.Type)))
 	}

@@ -55,6 +55,8 @@ func fillFields(value reflect.Value, counter *uint64) {
 		value.SetString("text")
 	case reflect.Int64:
 		value.SetInt(int64(*counter))
+	case reflect.Bool:
+		value.SetBool(true)
 	default:
 		value.SetUint(*counter)
 	}

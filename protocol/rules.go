@@ -124,7 +124,7 @@ var rulesByVersion = []Rules{
 		StoresRefillAtChange:          true,
 	},
 	{
-		LastActionType:                ActionSetRoundInterval,
+		LastActionType:                ActionSetInstantPayments,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
 		BaseEntryLimit:                1 << 19, // 2 s of 250,000 transfers/s
 		ConsensusMessageFormat:        2,

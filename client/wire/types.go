@@ -223,6 +223,8 @@ type RegistryFirm struct {
 	IsSuspended bool   `json:"suspended"`
 	// EncryptionKey is the X25519 key to which connectors encrypt customer data, or zero.
 	EncryptionKey protocol.PublicKey `json:"encryption_key,omitzero"`
+	// AnswersInstantPayments asks connectors to send instant payments to this firm as reservations.
+	AnswersInstantPayments bool `json:"answers_instant_payments,omitzero"`
 	// Allowance bounds the firm's transfers. It is zero in protocol version 1.
 	Allowance protocol.Allowance `json:"allowance,omitzero"`
 }

@@ -27,6 +27,7 @@ func newFirmCommand() *cobra.Command {
   dovetail firm open-accounts --devnet devnet --firm 1 --first 500 --count 10 --currency EUR`,
 	}
 	command.AddCommand(newFirmListCommand(), newOpenAccountsCommand(), newCloseAccountsCommand(), newSetAddressCommand(), newSetEncryptionKeyCommand(), newRotateValidatorKeysCommand())
+	command.AddCommand(newSetInstantPaymentsCommand())
 	command.AddCommand(newFirmKeyCommands()...)
 	command.AddCommand(newFirmReportCommand())
 	return command
@@ -253,6 +254,9 @@ func writeRegistry(output io.Writer, registry *client.Registry) {
 		fmt.Fprintf(output, "Firm %d %q, stake %d", firm.ID, firm.Name, firm.Stake)
 		if firm.IsSuspended {
 			fmt.Fprint(output, ", suspended")
+		}
+		if firm.AnswersInstantPayments {
+			fmt.Fprint(output, ", answers instant payments")
 		}
 		fmt.Fprintln(output)
 		for _, key := range firm.Keys {

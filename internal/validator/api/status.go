@@ -153,7 +153,7 @@ func (s *Server) getRegistry(c *call) error {
 		if !firm.IsRemoved {
 			registry.Firms = append(registry.Firms, wire.RegistryFirm{
 				Firm: firm.Firm, Stake: stakes[firm.ID], IsSuspended: firm.IsSuspended, EncryptionKey: firm.EncryptionKey,
-				Allowance: source.GetAllowance(ledger.AllowanceKey{Firm: firm.ID}),
+				Allowance: source.GetAllowance(ledger.AllowanceKey{Firm: firm.ID}), AnswersInstantPayments: firm.AnswersInstantPayments,
 			})
 		}
 	}

@@ -23,7 +23,7 @@ func (c *call) getSearchIDs() []protocol.TransferID {
 	return ids
 }
 
-// searchTransfers returns the entries with the IDs that a firm has sent, or has received from any firm. It reads every firm's entries
+// searchTransfers returns the entries with the IDs that a firm has sent, or that any firm has paid to it or reserved for it. It reads every firm's entries
 // with those IDs, so its delay and its errors show whether they exist. The firm that runs this validator can export them anyway.
 func (s *Server) searchTransfers(c *call) error {
 	if !s.isValidatorOwner(c) {
@@ -67,5 +67,5 @@ func (s *Server) searchTransfers(c *call) error {
 }
 
 func isCreditOf(entry *ledger.Entry, firm protocol.FirmID) bool {
-	return entry.Transfer != nil && entry.Result == protocol.ResultSettled && entry.Transfer.Credit.Firm() == firm
+	return entry.Transfer != nil && (entry.Result == protocol.ResultSettled || entry.Result == protocol.ResultReserved) && entry.Transfer.Credit.Firm() == firm
 }

@@ -93,6 +93,7 @@ var actionFunctions = map[protocol.ActionType]func(*draft, *protocol.Action) pro
 	protocol.ActionRemoveSettlementAgent: (*draft).removeSettlementAgent,
 	protocol.ActionSetAllowance:          (*draft).setAllowance,
 	protocol.ActionSetRoundInterval:      (*draft).setRoundInterval,
+	protocol.ActionSetInstantPayments:    (*draft).setInstantPayments,
 }
 
 // applyActions returns the result of the first action that fails. The rules on the whole registry apply

@@ -13,7 +13,7 @@ import (
 const (
 	firstRegistryFormat  = 1
 	secondRegistryFormat = 2
-	latestRegistryFormat = 3 // adds the round interval
+	latestRegistryFormat = 3 // adds the fields of protocol version 5
 )
 
 // Code implements codec.Message. Checkpoints hold this encoding, so a field of a later protocol version is coded only
@@ -21,7 +21,7 @@ const (
 // that precedes its first block.
 func (r *Registry) Code(c *codec.Coder) {
 	format := uint8(secondRegistryFormat)
-	if len(r.roundIntervalMillis) > 0 {
+	if len(r.roundIntervalMillis) > 0 || slices.ContainsFunc(r.Firms, func(firm Firm) bool { return firm.AnswersInstantPayments }) {
 		format = latestRegistryFormat
 	}
 	if codec.Uint8(c, &format); format < firstRegistryFormat || format > latestRegistryFormat {
@@ -77,4 +77,7 @@ func (r *Registry) Code(c *codec.Coder) {
 		return
 	}
 	r.roundIntervalMillis.code(c, "round interval changes", func(millis *uint32, c *codec.Coder) { codec.Uint32(c, millis) })
+	for index := range r.Firms {
+		c.Bool(&r.Firms[index].AnswersInstantPayments)
+	}
 }

@@ -21,6 +21,8 @@ type Firm struct {
 	closedAccounts []accountInterval
 	// EncryptionKey is the X25519 key for customer data, or zero.
 	EncryptionKey protocol.PublicKey
+	// AnswersInstantPayments asks payers' connectors to send instant payments as reservations. No rule of execution reads it.
+	AnswersInstantPayments bool
 	// allowance is zero until governance sets one.
 	allowance protocol.Allowance
 }
