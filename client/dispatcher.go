@@ -164,15 +164,15 @@ func (d *dispatcher) run(firstCheckDelay time.Duration) {
 }
 
 // selectValidator returns the validator for the next request, or nil. It considers only the best class, so a pause never
-// sends load to a worse one. Within the class it takes the first from the preferred one on that is not paused, or else the one
-// whose pause ends first.
+// sends load to a worse one. Within the class it takes the first from the preferred one on that is not paused, unless a later one has
+// a clearly lower delay, or else the one whose pause ends first.
 func (d *dispatcher) selectValidator(now time.Time) (selected *validator) {
-	bestClass, startIndex := classCount, d.getPreferredIndex()
+	bestClass, startIndex, margin := classCount, d.getPreferredIndex(), drawDelayMargin()
 	for offset := range d.validators {
 		candidate := d.validators[(startIndex+offset)%len(d.validators)]
 		switch class := d.classifyValidator(candidate, now); {
 		case candidate.isSilent(now):
-		case class < bestClass, class == bestClass && selected.isPaused(now) && candidate.resumeTime.Before(selected.resumeTime):
+		case class < bestClass, class == bestClass && candidate.isSoonerThan(selected, margin, now):
 			selected, bestClass = candidate, class
 		}
 	}

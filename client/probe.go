@@ -63,7 +63,9 @@ func (d *dispatcher) finishProbe(v *validator, health *Health, err error) {
 
 func (d *dispatcher) observeHeight(v *validator, height uint64, probeTime, now time.Time) {
 	v.blocks.observeHeight(height, now)
-	if v.isLagging = d.head.isAheadOf(height, probeTime); v.isLagging {
+	lag := d.head.getLag(height, probeTime)
+	v.delay.addSample(now.Sub(probeTime)+lag, now)
+	if v.isLagging = lag > maxLagTime; v.isLagging {
 		d.markSlow(v, now)
 	}
 	switch claim := &v.claim; {

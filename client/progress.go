@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -31,6 +30,8 @@ const (
 // probeTiming decides how soon a frozen validator is noticed.
 type probeTiming struct {
 	checkInterval time.Duration
+	// comparesDelays probes the firm's standby validators at each check.
+	comparesDelays bool
 	// A validator is silent once a probe has had no answer for minSilence plus two round trips.
 	minSilence time.Duration
 }
@@ -39,7 +40,7 @@ type probeTiming struct {
 // longer rounds, so its slow answers cause no further hedges.
 var (
 	defaultProbeTiming    = probeTiming{checkInterval: checkInterval, minSilence: 400 * time.Millisecond}
-	shortRoundProbeTiming = probeTiming{checkInterval: 100 * time.Millisecond, minSilence: 250 * time.Millisecond}
+	shortRoundProbeTiming = probeTiming{checkInterval: 100 * time.Millisecond, comparesDelays: true, minSilence: 250 * time.Millisecond}
 )
 
 // maxShortRound is the longest observed time between blocks that selects shortRoundProbeTiming.
@@ -138,11 +139,14 @@ func (h *ledgerHead) selectProbeTiming() probeTiming {
 	return shortRoundProbeTiming
 }
 
-// isAheadOf reports whether a validator that had height at probeTime lags.
-func (h *ledgerHead) isAheadOf(height uint64, probeTime time.Time) bool {
-	return slices.ContainsFunc(h.observations, func(observation heightObservation) bool {
-		return height < observation.height && probeTime.Sub(observation.time) > maxLagTime
-	})
+// getLag returns the time for which a validator that had height at probeTime had lacked a block that another one showed.
+func (h *ledgerHead) getLag(height uint64, probeTime time.Time) time.Duration {
+	for _, observation := range h.observations {
+		if height < observation.height {
+			return max(probeTime.Sub(observation.time), 0)
+		}
+	}
+	return 0
 }
 
 // checkValidators finds the late requests, assigns hedges and deferred items, and starts probes.
@@ -163,7 +167,7 @@ func (d *dispatcher) checkValidators(now time.Time) {
 	ownCount := len(d.client.endpoints)
 	for _, v := range d.validators {
 		isStandby := v.isFallback || (v.index+ownCount-d.getPreferredIndex())%ownCount < maxStandbyProbes
-		isDue := needsStandby || !v.isHealthy(now) || now.Sub(v.lastProbeTime) >= standbyInterval
+		isDue := needsStandby || d.timing.comparesDelays && !v.isFallback || !v.isHealthy(now) || now.Sub(v.lastProbeTime) >= standbyInterval
 		if v.attempts.Len() > 0 || (isStandby && isDue) {
 			d.startProbe(v, now)
 		}

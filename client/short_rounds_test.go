@@ -10,10 +10,28 @@ const shortRoundInterval = 250 * time.Millisecond
 func TestLagWithinBlockSpreadIsNoFailureAtShortRounds(t *testing.T) {
 	t.Parallel()
 	runModelAtInterval(t, 3, 0, shortRoundInterval, func(t *testing.T, m *model) {
-		// The open probe of validator 2 makes the client probe validator 1 at each check.
 		m.schedule(2*time.Second, func() { m.validators[0].lagBlocks, m.validators[2].isFrozen = 3, true })
 		m.sendLoad(100, 20*time.Second)
-		expectAtMost(t, "transfers at validator 1", m.validators[1].receivedCount, 0)
+		expectAtMost(t, "repeated transfers", m.receivedCount-2000, 0)
+	})
+}
+
+func TestTransfersAvoidASlowValidatorUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	runModelAtInterval(t, 2, 0, shortRoundInterval, func(t *testing.T, m *model) {
+		slow, other := m.validators[0], m.validators[1]
+		m.sendLoad(100, 5*time.Second)
+		expectAtMost(t, "transfers at the second of two equal validators", other.receivedCount, 0)
+
+		m.update(func() { slow.lagBlocks = 2 })
+		m.sendLoad(100, time.Second)
+		expectAtMost(t, "latency", m.sendLoad(100, 10*time.Second), modelCutoff+shortRoundInterval+modelRoundTrip)
+
+		m.update(func() { slow.lagBlocks = 0 })
+		m.sendLoad(100, 10*time.Second)
+		receivedCount := other.receivedCount
+		m.sendLoad(100, 5*time.Second)
+		expectAtMost(t, "transfers at the second validator after the recovery", other.receivedCount-receivedCount, 0)
 	})
 }
 

@@ -45,6 +45,7 @@ type validator struct {
 	probeTime                       time.Time // zero if no probe is open
 	lastProbeTime                   time.Time
 	roundTrip                       time.Duration
+	delay                           peakDelay
 	// lastSilentTime is that of the latest check at which it was silent.
 	lastSilentTime time.Time
 	blocks         blockClock
@@ -54,6 +55,18 @@ type validator struct {
 }
 
 func (v *validator) isPaused(now time.Time) bool { return now.Before(v.resumeTime) }
+
+// isSoonerThan reports whether a request should go to v instead of the more preferred other.
+func (v *validator) isSoonerThan(other *validator, delayMargin time.Duration, now time.Time) bool {
+	if v.isPaused(now) || other.isPaused(now) {
+		return v.resumeTime.Before(other.resumeTime)
+	}
+	return v.hasAnsweredLately(now) && v.delay.get(now)+delayMargin < other.delay.get(now)
+}
+
+func (v *validator) hasAnsweredLately(now time.Time) bool {
+	return now.Sub(v.lastAnswerTime) <= 2*standbyInterval
+}
 
 func (v *validator) isHealthy(now time.Time) bool { return !v.isDown && !now.Before(v.slowUntil) }
 
@@ -91,7 +104,7 @@ func (d *dispatcher) classifyValidator(v *validator, now time.Time) int {
 	case now.Sub(v.slowUntil) < slowPeriod && v.blocks.height < d.head.height:
 		// It may have failed again, which counts as a lag only after blockSpread.
 		class = classRecovered
-	case now.Sub(d.lastFailureTime) < slowPeriod && now.Sub(v.lastAnswerTime) > 2*standbyInterval:
+	case now.Sub(d.lastFailureTime) < slowPeriod && !v.hasAnsweredLately(now):
 		class = classUnprobed
 	}
 	if v.isFallback {
