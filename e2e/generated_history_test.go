@@ -88,9 +88,10 @@ func certifyBlock(secrets *devnet.Network, network protocol.Network, parent *pro
 		panic(err)
 	}
 	hash, committee := header.Hash(network), &block.Certificate.Committee
-	for draw.Role = sortition.RoleCommittee; committee.Votes == nil; draw.Step++ {
+	for ; committee.Votes == nil; draw.Step++ {
+		draw.Role = sortition.GetCommitteeRole(header.Version.Rules(), 0, draw.Step)
 		proof, result := sortition.Prove(network, signer.VRF, 0, draw)
-		if sortition.CountSeats(result, validators[0].Stake, validators[0].Stake+validators[1].Stake, parameters.CommitteeSeats) >= parameters.CommitteeThreshold {
+		if sortition.CountSeats(result, validators[0].Stake, validators[0].Stake+validators[1].Stake, draw.Role.GetExpectedSeats(parameters)) >= draw.Role.GetThreshold(parameters) {
 			vote := signature.Sign(signer.Signing, network.DigestCommitteeVote(header.Height, 0, draw.Step, header.Parent, hash))
 			committee.Step, committee.Votes = draw.Step, []protocol.CommitteeSignature{{Proof: proof, Signature: vote}}
 		}

@@ -52,6 +52,8 @@ type Rules struct {
 	PreparesEarly bool
 	// CommitsRoundInterval gives a header its RoundIntervalMillis.
 	CommitsRoundInterval bool
+	// HalvesFirstCommittee gives step 0 of period 0 half the seats and half the threshold of the other committees.
+	HalvesFirstCommittee bool
 }
 
 // HasAllowances reports whether execution charges firms' allowances.
@@ -146,6 +148,7 @@ var rulesByVersion = []Rules{
 		StoresRefillAtChange:          true,
 		PreparesEarly:                 true,
 		CommitsRoundInterval:          true,
+		HalvesFirstCommittee:          true,
 		CommitsStateTable:             true,
 	},
 }

@@ -90,3 +90,15 @@ func BenchmarkCountSeats(b *testing.B) {
 		})
 	}
 }
+
+func TestEveryValidThresholdIsAMajorityOfTheFirstCommittee(t *testing.T) {
+	for seats := uint32(1); seats <= 500; seats++ {
+		for threshold := seats/2 + 1; threshold <= seats; threshold++ {
+			parameters := &protocol.Parameters{CommitteeSeats: seats, CommitteeThreshold: threshold}
+			firstSeats, firstThreshold := RoleFirstCommittee.GetExpectedSeats(parameters), RoleFirstCommittee.GetThreshold(parameters)
+			if 2*firstThreshold <= firstSeats || firstThreshold > firstSeats || RoleCommittee.GetThreshold(parameters) != threshold {
+				t.Fatalf("%d of %d seats give the first committee %d of %d, expected a majority", threshold, seats, firstThreshold, firstSeats)
+			}
+		}
+	}
+}

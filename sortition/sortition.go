@@ -19,16 +19,6 @@ import (
 // ErrInvalidProof reports a proof that does not verify for the key and draw.
 var ErrInvalidProof = errors.New("sortition proof is invalid")
 
-// Role separates the draws of one step.
-type Role uint8
-
-// Roles. Values are hashed, so they never change.
-const (
-	RoleProposer  Role = 1 // always at step 0
-	RoleCommittee Role = 2
-	RoleBatcher   Role = 3 // elects batchers before protocol version 3; it is in no block
-)
-
 // Draw identifies one selection.
 type Draw struct {
 	RoundSeed protocol.Hash

@@ -74,11 +74,7 @@ func VerifySeats(parameters *protocol.Parameters, set *ValidatorSet, id protocol
 	if result, err = sortition.Verify(set.network, validator.Keys.VRF, id, draw, proof); err != nil {
 		return result, 0, ErrInvalidProof.wrap("proof of validator %d does not verify for period %d, step %d and round seed %s", id, draw.Period, draw.Step, draw.RoundSeed)
 	}
-	expectedSeats := parameters.CommitteeSeats
-	if draw.Role == sortition.RoleProposer {
-		expectedSeats = parameters.ProposerSeats
-	}
-	seats = sortition.CountSeats(result, validator.Stake, set.totalStake, expectedSeats)
+	seats = sortition.CountSeats(result, validator.Stake, set.totalStake, draw.Role.GetExpectedSeats(parameters))
 	if seats == 0 {
 		return result, 0, ErrNoSeat.wrap("validator %d with stake %d of %d has no seat in period %d, step %d", id, validator.Stake, set.totalStake, draw.Period, draw.Step)
 	}
@@ -110,7 +106,7 @@ func verifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, h
 		RoundSeed: set.network.DeriveRoundSeed(header.SeedSignature, header.Height),
 		Period:    quorum.Period,
 		Step:      quorum.Step,
-		Role:      sortition.RoleCommittee,
+		Role:      sortition.GetCommitteeRole(header.Version.Rules(), quorum.Period, quorum.Step),
 	}
 	digest := set.network.DigestCommitteeVote(header.Height, quorum.Period, quorum.Step, header.Parent, header.Hash(set.network))
 	signatures := make([]signature.Item, len(quorum.Votes))
@@ -124,8 +120,8 @@ func verifyCommitteeQuorum(parameters *protocol.Parameters, set *ValidatorSet, h
 		totalSeats += seats
 		signatures[index] = signature.Item{Key: set.Get(vote.Validator).Keys.Signing, Digest: digest, Signature: vote.Signature}
 	}
-	if totalSeats < parameters.CommitteeThreshold {
-		return ErrCommitteeThreshold.wrap("votes hold %d seats, expected at least %d", totalSeats, parameters.CommitteeThreshold)
+	if threshold := draw.Role.GetThreshold(parameters); totalSeats < threshold {
+		return ErrCommitteeThreshold.wrap("votes hold %d seats, expected at least %d", totalSeats, threshold)
 	}
 	if deferred != nil {
 		deferred.votes = append(deferred.votes, signatures...)

@@ -164,8 +164,9 @@ func (d *demo) printBlock(block *client.Block) error {
 	}
 	draw := sortition.Draw{
 		RoundSeed: d.validators.Network().DeriveRoundSeed(header.SeedSignature, header.Height),
-		Period:    certificate.Committee.Period, Step: certificate.Committee.Step, Role: sortition.RoleCommittee,
+		Period:    certificate.Committee.Period, Step: certificate.Committee.Step,
 	}
+	draw.Role = sortition.GetCommitteeRole(header.Version.Rules(), draw.Period, draw.Step)
 	var committee []seatHolder
 	var members []string
 	var committeeSeats uint32
@@ -184,7 +185,7 @@ func (d *demo) printBlock(block *client.Block) error {
 	return cli.Print(d.command, event, func(output io.Writer) {
 		fmt.Fprintf(output, "\nRound %d, epoch %d\n", block.Height, parameters.GetEpoch(block.Height))
 		fmt.Fprintf(output, "  proposer   validator %d, which drew %d of about %d seats\n", header.Proposer, proposerSeats, parameters.ProposerSeats)
-		fmt.Fprintf(output, "  committee  %d seats, threshold %d; validators (seats): %s\n", committeeSeats, parameters.CommitteeThreshold, strings.Join(members, ", "))
+		fmt.Fprintf(output, "  committee  %d seats, threshold %d; validators (seats): %s\n", committeeSeats, draw.Role.GetThreshold(parameters), strings.Join(members, ", "))
 		fmt.Fprintf(output, "  certified  block %x with %d transfers, countersigned by %s of stake\n", block.Hash[:8], header.EntryCount, formatStakeShare(signedStake, d.validators.TotalStake()))
 	})
 }

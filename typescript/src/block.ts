@@ -5,7 +5,7 @@ import { checkRule } from './errors.js';
 import { computeEpoch, sumStake, type Network, type ValidatorSet } from './network.js';
 import { getRules } from './rules.js';
 import { decodeBlsKey, verifyBls, verifyEd25519 } from './signatures.js';
-import { COMMITTEE_ROLE, computeRoundSeed, PROPOSER_ROLE, verifySeats } from './sortition.js';
+import { computeRoundSeed, getCommitteeRole, getCommitteeThreshold, PROPOSER_ROLE, verifySeats } from './sortition.js';
 import { headerCodec, type Certificate, type CertifiedBlock, type Header } from './structures.js';
 
 export function hashHeader(network: Network, header: Header): string {
@@ -77,9 +77,9 @@ function verifyCommitteeQuorum(network: Network, validators: ValidatorSet, block
     previousId = validator;
   }
 
-  const draw = { roundSeed: computeRoundSeed(network, block.header), period, step, role: COMMITTEE_ROLE };
+  const draw = { roundSeed: computeRoundSeed(network, block.header), period, step, role: getCommitteeRole(block.header, period, step) };
   const seatCount = votes.reduce((sum, vote) => sum + verifySeats(network, validators, vote.validator, draw, vote.proof).seatCount, 0);
-  const threshold = network.parameters.committee_threshold;
+  const threshold = getCommitteeThreshold(network, draw.role);
   checkRule(seatCount >= threshold, 'committee_below_threshold', `the votes have ${seatCount} seats, expected at least ${threshold}`);
 
   const digest = computeVoteDigest(network, block);

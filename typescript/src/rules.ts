@@ -10,14 +10,16 @@ export interface Rules {
   readonly fallbackSeedCoversAccumulator: boolean;
   /** H12 and T3. */
   readonly commitsHistory: boolean;
+  /** C5 and C6. */
+  readonly halvesFirstCommittee: boolean;
 }
 
 const RULES_BY_VERSION: readonly Rules[] = [
-  { version: 1, boundsCommitteePeriod: false, allowsFallbackSeed: false, fallbackSeedCoversAccumulator: false, commitsHistory: false },
-  { version: 2, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: false, commitsHistory: false },
-  { version: 3, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true },
-  { version: 4, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true },
-  { version: 5, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true },
+  { version: 1, boundsCommitteePeriod: false, allowsFallbackSeed: false, fallbackSeedCoversAccumulator: false, commitsHistory: false, halvesFirstCommittee: false },
+  { version: 2, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: false, commitsHistory: false, halvesFirstCommittee: false },
+  { version: 3, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true, halvesFirstCommittee: false },
+  { version: 4, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true, halvesFirstCommittee: false },
+  { version: 5, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true, halvesFirstCommittee: true },
 ];
 
 /** The JSON form of a header omits version 1. */

@@ -2,17 +2,32 @@ import { u8, u16, u32, u64 } from './codec.js';
 import { computeDigest } from './digest.js';
 import { checkRule } from './errors.js';
 import type { Network, ValidatorSet } from './network.js';
+import { getRules } from './rules.js';
 import { verifyVrf } from './signatures.js';
 import type { Header } from './structures.js';
 
 export const PROPOSER_ROLE = 1;
-export const COMMITTEE_ROLE = 2;
+const COMMITTEE_ROLE = 2;
+const FIRST_COMMITTEE_ROLE = 4;
 
 export interface Draw {
   readonly roundSeed: string;
   readonly period: number;
   readonly step: number;
   readonly role: number;
+}
+
+export function getCommitteeRole(header: Header, period: number, step: number): number {
+  return getRules(header).halvesFirstCommittee && period === 0 && step === 0 ? FIRST_COMMITTEE_ROLE : COMMITTEE_ROLE;
+}
+
+function getExpectedSeats({ parameters }: Network, role: number): number {
+  if (role === PROPOSER_ROLE) return parameters.proposer_seats;
+  return role === FIRST_COMMITTEE_ROLE ? Math.ceil(parameters.committee_seats / 2) : parameters.committee_seats;
+}
+
+export function getCommitteeThreshold(network: Network, role: number): number {
+  return Math.ceil((network.parameters.committee_threshold * getExpectedSeats(network, role)) / network.parameters.committee_seats);
 }
 
 export function computeRoundSeed(network: Network, header: Header): string {
@@ -49,8 +64,7 @@ export function verifySeats(
   const beta = verifyVrf(validator.keys.vrf_key, computeAlpha(network, draw), proof);
   checkRule(beta !== undefined, 'invalid_sortition_proof', `the proof of ${description} is invalid`);
   const result = computeDigest(network.genesisHash, 'sortition-result', u16.encode(validatorId), beta);
-  const expectedSeats = draw.role === PROPOSER_ROLE ? network.parameters.proposer_seats : network.parameters.committee_seats;
-  const seatCount = countSeats(BigInt(`0x${result.slice(0, 16)}`), BigInt(validator.stake), validators.totalStake, expectedSeats);
+  const seatCount = countSeats(BigInt(`0x${result.slice(0, 16)}`), BigInt(validator.stake), validators.totalStake, getExpectedSeats(network, draw.role));
   checkRule(seatCount > 0, 'no_seat', `${description} has no seat`);
   return { result, seatCount };
 }

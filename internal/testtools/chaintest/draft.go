@@ -87,11 +87,7 @@ func (d *Draft) SetSeed(seed protocol.BLSSignature) {
 func (d *Draft) drawSeats(validator protocol.Validator, period uint32, step uint8, role sortition.Role) (protocol.VRFProof, uint32) {
 	draw := sortition.Draw{RoundSeed: d.RoundSeed, Period: period, Step: step, Role: role}
 	proof, result := sortition.Prove(d.ledger.Network, d.Registry.Secrets[validator.ID].VRF, validator.ID, draw)
-	expectedSeats := d.parameters.CommitteeSeats
-	if role == sortition.RoleProposer {
-		expectedSeats = d.parameters.ProposerSeats
-	}
-	return proof, sortition.CountSeats(result, validator.Stake, d.Registry.TotalStake, expectedSeats)
+	return proof, sortition.CountSeats(result, validator.Stake, d.Registry.TotalStake, role.GetExpectedSeats(d.parameters))
 }
 
 // shuffleValidators returns the validators in an order that stands for the arrival of their messages.
@@ -125,9 +121,13 @@ type Vote struct {
 	Seats uint32
 }
 
+func (d *Draft) getCommitteeRole(period uint32, step uint8) sortition.Role {
+	return sortition.GetCommitteeRole(d.Header.Version.Rules(), period, step)
+}
+
 func (d *Draft) signVote(validator protocol.Validator, period uint32, step uint8) Vote {
 	vote := Vote{CommitteeSignature: protocol.CommitteeSignature{Validator: validator.ID}}
-	vote.Proof, vote.Seats = d.drawSeats(validator, period, step, sortition.RoleCommittee)
+	vote.Proof, vote.Seats = d.drawSeats(validator, period, step, d.getCommitteeRole(period, step))
 	digest := d.ledger.Network.DigestCommitteeVote(d.Header.Height, period, step, d.Header.Parent, d.Hash())
 	vote.Signature = signature.Sign(d.Registry.Secrets[validator.ID].Signing, digest)
 	return vote
@@ -139,7 +139,7 @@ func (d *Draft) CollectVotes(period uint32, step uint8) (votes []Vote) {
 	for _, validator := range d.shuffleValidators() {
 		if vote := d.signVote(validator, period, step); vote.Seats > 0 {
 			votes = append(votes, vote)
-			if seats += vote.Seats; seats >= d.parameters.CommitteeThreshold {
+			if seats += vote.Seats; seats >= d.getCommitteeRole(period, step).GetThreshold(d.parameters) {
 				return votes
 			}
 		}

@@ -1,6 +1,8 @@
 package chaintest
 
 import (
+	"fmt"
+
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -10,6 +12,14 @@ func setRoundInterval(millis uint32) func(*Draft) {
 	return func(d *Draft) {
 		d.Header.RoundIntervalMillis = millis
 		d.Header.NextRoundTime = d.parameters.ComputeNextRoundTime(&d.parent, &d.Header)
+	}
+}
+
+func setFirstCommittee(seatCount uint32) func(*Draft, *verify.Record) {
+	return func(d *Draft, r *verify.Record) {
+		if r.Certificate.Committee = d.buildQuorumWithSeats(seatCount); r.Certificate.Committee.Period > 0 {
+			panic(fmt.Sprintf("no votes of period 0 at height %d have exactly %d seats", d.Header.Height, seatCount))
+		}
 	}
 }
 
@@ -26,6 +36,13 @@ func buildVersion5Vectors(ledger *Ledger) []section {
 		}},
 		{name: "lowest_round_interval", height: 49, alterDraft: setRoundInterval(protocol.LowestRoundIntervalMillis)},
 		{name: "highest_round_interval", height: 53, alterDraft: setRoundInterval(protocol.HighestRoundIntervalMillis)},
+		{name: "first_committee_at_threshold", height: 46, alterRecord: setFirstCommittee(28)},
+		{name: "first_committee_one_seat_below_threshold", height: 46, cause: verify.ErrCommitteeThreshold, alterRecord: setFirstCommittee(27)},
+		{name: "threshold_of_first_committee_in_version_4", height: 44, cause: verify.ErrCommitteeThreshold, alterRecord: setFirstCommittee(28)},
+		{name: "threshold_of_first_committee_in_step_1", height: 46, cause: verify.ErrCommitteeThreshold, alterRecord: func(d *Draft, r *verify.Record) {
+			votes := d.CollectVotes(0, 1)
+			r.Certificate.Committee = buildQuorum(0, 1, votes[:len(votes)-1])
+		}},
 	}
 	altered := ledger.BuildSmallReceipt(50, 1)
 	altered.Block.Header.RoundIntervalMillis++

@@ -319,12 +319,9 @@ func buildSeatVectors() (vectors []object) {
 func buildSortitionVectors(sample *Ledger) (vectors []object) {
 	network, registry, parameters := sample.Network, sample.GetRegistry(0), sample.Genesis.Parameters
 	roundSeed := network.DeriveRoundSeed(sample.Records[0].Header.SeedSignature, 1)
-	for index, draw := range []sortition.Draw{{Role: sortition.RoleProposer}, {Role: sortition.RoleCommittee}, {Period: 258, Step: 3, Role: sortition.RoleCommittee}} {
+	for index, draw := range []sortition.Draw{{Role: sortition.RoleProposer}, {Role: sortition.RoleCommittee}, {Period: 258, Step: 3, Role: sortition.RoleCommittee}, {Role: sortition.RoleFirstCommittee}} {
 		draw.RoundSeed = roundSeed
-		validator, expectedSeats := registry.Snapshot.Validators[index+1], parameters.CommitteeSeats
-		if draw.Role == sortition.RoleProposer {
-			expectedSeats = parameters.ProposerSeats
-		}
+		validator, expectedSeats := registry.Snapshot.Validators[index+1], draw.Role.GetExpectedSeats(&parameters)
 		key := registry.Secrets[validator.ID].VRF
 		proof, result := sortition.Prove(network, key, validator.ID, draw)
 		seats := sortition.CountSeats(result, validator.Stake, registry.TotalStake, expectedSeats)

@@ -247,7 +247,8 @@ func (s *simulator) verifyBlock(block *protocol.CertifiedBlock, hash protocol.Ha
 		return errors.New("the commit quorum is invalid")
 	}
 	committee := &certificate.Committee
-	draw := sortition.Draw{RoundSeed: s.network.DeriveRoundSeed(header.SeedSignature, header.Height), Period: committee.Period, Step: committee.Step, Role: sortition.RoleCommittee}
+	draw := sortition.Draw{RoundSeed: s.network.DeriveRoundSeed(header.SeedSignature, header.Height), Period: committee.Period, Step: committee.Step}
+	draw.Role = sortition.GetCommitteeRole(header.Version.Rules(), draw.Period, draw.Step)
 	digest := s.network.DigestCommitteeVote(header.Height, committee.Period, committee.Step, header.Parent, hash)
 	var seatCount uint32
 	for index, vote := range committee.Votes {
@@ -256,7 +257,7 @@ func (s *simulator) verifyBlock(block *protocol.CertifiedBlock, hash protocol.Ha
 		}
 		seatCount += keys.VerifySeats(vote.Validator, draw, vote.Proof).Count
 	}
-	if seatCount < s.Parameters.CommitteeThreshold || committee.Period < header.Period {
+	if seatCount < draw.Role.GetThreshold(&s.Parameters) || committee.Period < header.Period {
 		return errors.New("the committee quorum is invalid")
 	}
 	return nil

@@ -74,11 +74,7 @@ func (m *model) evaluateDraw(id protocol.ValidatorID, draw sortition.Draw) (proo
 	tag := m.computeTag(domainDraw, id, mixBits(readWord(draw.RoundSeed[:]), uint64(draw.Period)<<16|uint64(draw.Step)<<8|uint64(draw.Role)))
 	binary.BigEndian.PutUint64(proof[:], tag)
 	binary.BigEndian.PutUint64(seats.Result[:], tag)
-	expectedSeats := m.parameters.CommitteeSeats
-	if draw.Role == sortition.RoleProposer {
-		expectedSeats = m.parameters.ProposerSeats
-	}
-	mean := float64(expectedSeats) * float64(m.snapshot.getStake(id)) / float64(m.snapshot.totalStake)
+	mean := float64(draw.Role.GetExpectedSeats(m.parameters)) * float64(m.snapshot.getStake(id)) / float64(m.snapshot.totalStake)
 	remaining := float64(tag>>11) / (1 << 53)
 	for term := math.Exp(-mean); remaining >= term && term > 0; term *= mean / float64(seats.Count) {
 		remaining -= term

@@ -41,12 +41,13 @@ func (s *Server) summarizeRound(block *wire.Block, table *stakeTable) (*wire.Rou
 		Proposer: header.Proposer, EntryCount: header.EntryCount, CommitteeVotes: len(certificate.Committee.Votes),
 		Signers: certificate.Commit.Signers, TotalStake: table.totalStake,
 	}
+	role := sortition.GetCommitteeRole(header.Version.Rules(), certificate.Committee.Period, certificate.Committee.Step)
 	for _, vote := range certificate.Committee.Votes {
 		result, err := sortition.ExtractResult(s.network, vote.Validator, vote.Proof)
 		if err != nil {
 			return nil, fmt.Errorf("vote of validator %d in block %d: %w", vote.Validator, block.Height, err)
 		}
-		round.CommitteeSeats += sortition.CountSeats(result, table.stakes[vote.Validator], table.totalStake, s.genesis.Parameters.CommitteeSeats)
+		round.CommitteeSeats += sortition.CountSeats(result, table.stakes[vote.Validator], table.totalStake, role.GetExpectedSeats(&s.genesis.Parameters))
 	}
 	for signer := range round.Signers.All() {
 		round.SignedStake += table.stakes[signer]

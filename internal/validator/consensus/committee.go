@@ -51,11 +51,28 @@ func (s *committeeStep) ensureTally(block protocol.Hash) *tally {
 	return s.tallies[len(s.tallies)-1]
 }
 
-// selectsAggregator reports whether any of seats is an aggregator's.
-func (c *Core) selectsAggregator(seats Seats) bool {
+func (r *round) getCommitteeRole(period uint32, step uint8) sortition.Role {
+	return sortition.GetCommitteeRole(r.epoch.rules, period, step)
+}
+
+func (r *round) buildCommitteeDraw(period uint32, step uint8) sortition.Draw {
+	return r.buildDraw(r.getCommitteeRole(period, step), period, step)
+}
+
+// getCommitteeSeats returns the expected seats of step in the period of r.
+func (c *Core) getCommitteeSeats(r *round, step uint8) uint32 {
+	return r.getCommitteeRole(r.period.Period, step).GetExpectedSeats(&c.parameters)
+}
+
+func (c *Core) getCommitteeThreshold(r *round, period uint32, step uint8) uint32 {
+	return r.getCommitteeRole(period, step).GetThreshold(&c.parameters)
+}
+
+// selectsAggregator reports whether any of seats, in the committee of step, is an aggregator's.
+func (c *Core) selectsAggregator(r *round, step uint8, seats Seats) bool {
 	for index := range seats.Count {
 		digest := c.network.Digest("aggregator", seats.Result[:], binary.BigEndian.AppendUint32(nil, index))
-		if binary.BigEndian.Uint64(digest[:])%uint64(c.parameters.CommitteeSeats) < aggregatorSeats {
+		if binary.BigEndian.Uint64(digest[:])%uint64(c.getCommitteeSeats(r, step)) < aggregatorSeats {
 			return true
 		}
 	}
@@ -145,11 +162,11 @@ func (c *Core) chooseCandidate(r *round, step uint8) *candidate {
 func (c *Core) castCommitteeVote(r *round, step uint8, choice *candidate) {
 	p := r.period
 	p.steps[step].hasDrawn, p.firstVoteTime = true, cmp.Or(p.firstVoteTime, c.now)
-	proof, seats := r.epoch.DrawSeats(r.buildDraw(sortition.RoleCommittee, p.Period, step))
+	proof, seats := r.epoch.DrawSeats(r.buildCommitteeDraw(p.Period, step))
 	if seats.Count == 0 {
 		return
 	}
-	vote := &CommitteeVote{Priority: *choice.message, Step: step, IsAggregator: c.selectsAggregator(seats)}
+	vote := &CommitteeVote{Priority: *choice.message, Step: step, IsAggregator: c.selectsAggregator(r, step, seats)}
 	vote.Validator, vote.Proof = r.epoch.self.ID, proof
 	vote.Signature = r.epoch.Sign(vote.Digest(c.network))
 	if c.timing.contention.IsContended() {
@@ -195,9 +212,9 @@ func (c *Core) acceptCommitteeVote(r *round, m *CommitteeVote) {
 	if !isNeeded && (!m.IsAggregator || slices.Contains(p.aggregators, m.Validator)) {
 		return
 	}
-	seats := r.epoch.VerifySeats(m.Validator, r.buildDraw(sortition.RoleCommittee, p.Period, m.Step), m.Proof)
+	seats := r.epoch.VerifySeats(m.Validator, r.buildCommitteeDraw(p.Period, m.Step), m.Proof)
 	switch {
-	case seats.Count == 0 || m.IsAggregator && !c.selectsAggregator(seats):
+	case seats.Count == 0 || m.IsAggregator && !c.selectsAggregator(r, m.Step, seats):
 		c.recordFailure(m.Validator)
 	case !isNeeded:
 		c.addAggregator(r, m.Validator)
@@ -222,19 +239,19 @@ func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
 	if block := r.findBlock(vote.Priority.Block); block != nil {
 		block.addHolder(vote.Validator)
 	}
-	t := step.ensureTally(vote.Priority.Block)
-	if t.seats >= c.parameters.CommitteeThreshold {
+	t, threshold := step.ensureTally(vote.Priority.Block), c.getCommitteeThreshold(r, p.Period, vote.Step)
+	if t.seats >= threshold {
 		return
 	}
-	if step.seatCount += seats.Count; vote.Step == protocol.MaxCommitteeStep-1 && step.seatCount >= c.parameters.CommitteeThreshold {
+	if step.seatCount += seats.Count; vote.Step == protocol.MaxCommitteeStep-1 && step.seatCount >= threshold {
 		p.splitAt = cmp.Or(p.splitAt, c.now)
 	}
 	t.unverified, t.seats = append(t.unverified, unverifiedVote{vote, seats.Count}), t.seats+seats.Count
-	if t.seats < c.parameters.CommitteeThreshold {
+	if t.seats < threshold {
 		return
 	}
 	c.verifyTally(r, step, t)
-	if t.seats >= c.parameters.CommitteeThreshold {
+	if t.seats >= threshold {
 		slices.SortFunc(t.votes, func(a, b protocol.CommitteeSignature) int { return int(a.Validator) - int(b.Validator) })
 		quorum := protocol.CommitteeQuorum{Period: p.Period, Step: vote.Step, Votes: t.votes}
 		c.addCommitteeQuorum(r, &CommitteeQuorum{Round: r.number, Parent: r.parentHash, Block: t.block, Quorum: quorum})
@@ -331,7 +348,7 @@ func (c *Core) verifyCommitteeQuorum(r *round, m *CommitteeQuorum) bool {
 	if quorum.Step > protocol.MaxCommitteeStep {
 		return false
 	}
-	draw := r.buildDraw(sortition.RoleCommittee, quorum.Period, quorum.Step)
+	draw := r.buildCommitteeDraw(quorum.Period, quorum.Step)
 	digest := c.network.DigestCommitteeVote(m.Round, quorum.Period, quorum.Step, m.Parent, m.Block)
 	var seatCount uint32
 	for index, vote := range quorum.Votes {
@@ -344,5 +361,5 @@ func (c *Core) verifyCommitteeQuorum(r *round, m *CommitteeQuorum) bool {
 		}
 		seatCount += seats.Count
 	}
-	return seatCount >= c.parameters.CommitteeThreshold && r.epoch.VerifySignatures(digest, quorum.Votes)
+	return seatCount >= c.getCommitteeThreshold(r, quorum.Period, quorum.Step) && r.epoch.VerifySignatures(digest, quorum.Votes)
 }

@@ -27,7 +27,7 @@ func (c *Core) deferCommitteeVote(r *round, m *CommitteeVote) bool {
 	}
 	rank := slices.IndexFunc(p.candidates, func(known *candidate) bool { return known.block.hash == m.Priority.Block })
 	if m.IsAggregator || rank <= 0 || step.votes[m.Validator] != nil || r.epoch.getStake(m.Validator) == 0 ||
-		len(step.deferred) >= int(c.parameters.CommitteeSeats) || c.findQuorum(r) != nil {
+		len(step.deferred) >= int(c.getCommitteeSeats(r, m.Step)) || c.findQuorum(r) != nil {
 		return false
 	}
 	step.deferred = append(step.deferred, m)
@@ -44,11 +44,11 @@ func (c *Core) verifyDeferredVotes(r *round) {
 		if len(step.deferred) == 0 || r.isApplying || c.findQuorum(r) != nil {
 			continue
 		}
-		hasEnded, seatCounts := c.pollTimer(p.getStepStart(number+1)), c.estimateSeats(r, step)
+		hasEnded, seatCounts := c.pollTimer(p.getStepStart(number+1)), c.estimateSeats(r, number)
 		votes := step.deferred
 		step.deferred = nil
 		for _, vote := range votes {
-			if !hasEnded && 2*seatCounts[vote.Priority.Block] < uint64(c.parameters.CommitteeThreshold) {
+			if !hasEnded && 2*seatCounts[vote.Priority.Block] < uint64(c.getCommitteeThreshold(r, p.Period, number)) {
 				step.deferred = append(step.deferred, vote)
 			} else if !r.epoch.equivocators.Contains(vote.Validator) {
 				c.acceptCommitteeVote(r, vote)
@@ -58,12 +58,12 @@ func (c *Core) verifyDeferredVotes(r *round) {
 }
 
 // estimateSeats returns each block's verified seats plus the expected seats, rounded up, of its deferred votes.
-func (c *Core) estimateSeats(r *round, step *committeeStep) map[protocol.Hash]uint64 {
-	seatCounts := make(map[protocol.Hash]uint64)
+func (c *Core) estimateSeats(r *round, stepNumber uint8) map[protocol.Hash]uint64 {
+	step, seatCounts := &r.period.steps[stepNumber], make(map[protocol.Hash]uint64)
 	for _, t := range step.tallies {
 		seatCounts[t.block] = uint64(t.seats)
 	}
-	seatStake := max(r.epoch.GetTotalStake()/uint64(c.parameters.CommitteeSeats), 1)
+	seatStake := max(r.epoch.GetTotalStake()/uint64(c.getCommitteeSeats(r, stepNumber)), 1)
 	for _, vote := range step.deferred {
 		seatCounts[vote.Priority.Block] += 1 + r.epoch.getStake(vote.Validator)/seatStake
 	}

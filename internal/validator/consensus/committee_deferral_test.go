@@ -57,9 +57,9 @@ func TestDeferredCommitteeVotesFormAQuorumWithoutDelay(t *testing.T) {
 		forged := *vote
 		forged.Signature[0]++
 		f.receiveCommitteeVotes([]*consensus.CommitteeVote{&forged, vote})
-		_, seats := f.drawSeats(int(vote.Validator), sortition.RoleCommittee, 0)
+		_, seats := f.drawSeats(int(vote.Validator), f.getCommitteeRole(0), 0)
 		seatCount += seats.Count
-		expectSent[*consensus.PrepareVote](f, seatCount >= f.config.Parameters.CommitteeThreshold, "on votes for a runner-up")
+		expectSent[*consensus.PrepareVote](f, seatCount >= f.getCommitteeRole(0).GetThreshold(&f.config.Parameters), "on votes for a runner-up")
 	}
 	f, _, forWorse = newSplitFixture(t)
 	f.receiveCommitteeVotes(forWorse)

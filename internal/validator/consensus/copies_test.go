@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
-	"github.com/dovetail-clearing/dovetail/sortition"
 )
 
 func TestCommitteeVoteHasNoCopyWhileTimersAreLate(t *testing.T) {
@@ -20,7 +19,7 @@ func TestCommitteeVoteHasNoCopyWhileTimersAreLate(t *testing.T) {
 		}
 		f.applyBlock()
 		f.wait(0)
-		if _, seats := f.drawSeats(0, sortition.RoleCommittee, 0); seats.Count == 0 {
+		if _, seats := f.drawSeats(0, f.getCommitteeRole(0), 0); seats.Count == 0 {
 			t.Fatal("validator 0 has no committee seat")
 		}
 		proposal := f.buildProposal(f.readClocks().Wall)

@@ -29,7 +29,7 @@ func (c *Core) advanceExtension() {
 		return
 	}
 	c.setTimer(&p.commitCheckAt, maxResendInterval)
-	if step := &p.steps[protocol.MaxCommitteeStep-1]; isSelecting && p.splitAt == 0 && step.hasDrawn && c.estimatePendingSeats(r, step) == 0 {
+	if step := &p.steps[protocol.MaxCommitteeStep-1]; isSelecting && p.splitAt == 0 && step.hasDrawn && c.estimatePendingSeats(r, protocol.MaxCommitteeStep-1) == 0 {
 		p.splitAt = c.now
 		c.repeatAdvance()
 	}
@@ -39,26 +39,26 @@ func (c *Core) advanceExtension() {
 // hasSelectionFailed reports whether no block can expect a committee quorum in r's period. Step 0 waits for the best
 // proposal, so it can end after the last step, and the other steps cannot.
 func (c *Core) hasSelectionFailed(r *round) bool {
-	firstStep, lastStep := &r.period.steps[0], &r.period.steps[protocol.MaxCommitteeStep]
-	return lastStep.hasDrawn && !c.canReachThreshold(r, lastStep) && !c.canReachThreshold(r, firstStep)
+	return r.period.steps[protocol.MaxCommitteeStep].hasDrawn && !c.canReachThreshold(r, protocol.MaxCommitteeStep) && !c.canReachThreshold(r, 0)
 }
 
 // canReachThreshold counts the seats of a slow validator for the leading block until its vote arrives, so the dissent of
 // faulty stake alone ends no extension.
-func (c *Core) canReachThreshold(r *round, step *committeeStep) bool {
+func (c *Core) canReachThreshold(r *round, step uint8) bool {
 	var leaderSeats uint32
-	for _, t := range step.tallies {
+	for _, t := range r.period.steps[step].tallies {
 		// A block can have become too old since the votes.
 		if block := r.findBlock(t.block); block == nil || !c.isBlockRejected(r, block) {
 			leaderSeats = max(leaderSeats, t.seats)
 		}
 	}
-	return leaderSeats+c.estimatePendingSeats(r, step) >= c.parameters.CommitteeThreshold
+	return leaderSeats+c.estimatePendingSeats(r, step) >= c.getCommitteeThreshold(r, r.period.Period, step)
 }
 
 // estimatePendingSeats returns the expected seats of the votes of step that have not arrived, without those of absent
 // validators. A validator without seats sends no vote, so in a large network the seats so far give the lower estimate.
-func (c *Core) estimatePendingSeats(r *round, step *committeeStep) uint32 {
+func (c *Core) estimatePendingSeats(r *round, stepNumber uint8) uint32 {
+	step := &r.period.steps[stepNumber]
 	var presentStake, pendingStake uint64
 	for _, validator := range r.epoch.GetSnapshot().Validators {
 		if step.votes[validator.ID] != nil || step.hasDrawn && r.epoch.isSelf(validator.ID) {
@@ -67,7 +67,7 @@ func (c *Core) estimatePendingSeats(r *round, step *committeeStep) uint32 {
 			presentStake, pendingStake = presentStake+validator.Stake, pendingStake+validator.Stake
 		}
 	}
-	seatsPerStake := float64(c.parameters.CommitteeSeats) / float64(r.epoch.GetTotalStake())
+	seatsPerStake := float64(c.getCommitteeSeats(r, stepNumber)) / float64(r.epoch.GetTotalStake())
 	presentSeats := uint32(float64(presentStake) * seatsPerStake)
 	return min(uint32(float64(pendingStake)*seatsPerStake), presentSeats-min(step.seatCount, presentSeats))
 }

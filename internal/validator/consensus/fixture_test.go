@@ -256,6 +256,11 @@ func (f *fixture) drawSeats(id int, role sortition.Role, step uint8) (protocol.V
 	return f.keys[id].DrawSeats(sortition.Draw{RoundSeed: seed, Period: roundPeriod.Period, Step: step, Role: role})
 }
 
+func (f *fixture) getCommitteeRole(step uint8) sortition.Role {
+	roundPeriod := f.getRoundPeriod()
+	return sortition.GetCommitteeRole(f.config.GetVersion(f.config.Parameters.GetEpoch(roundPeriod.Round)).Rules(), roundPeriod.Period, step)
+}
+
 // buildProposal returns a new block from the first peer with a seat in the current period.
 func (f *fixture) buildProposal(timestamp protocol.Time) *consensus.Proposal {
 	return f.buildProposalFrom(1, timestamp)
@@ -283,7 +288,7 @@ func (f *fixture) buildProposalFrom(firstID int, timestamp protocol.Time) *conse
 // buildCommitteeVotes returns the vote of each peer with a seat.
 func (f *fixture) buildCommitteeVotes(proposal *consensus.Proposal, step uint8) (votes []*consensus.CommitteeVote) {
 	for id := 1; id < len(f.keys); id++ {
-		if proof, seats := f.drawSeats(id, sortition.RoleCommittee, step); seats.Count > 0 {
+		if proof, seats := f.drawSeats(id, f.getCommitteeRole(step), step); seats.Count > 0 {
 			vote := &consensus.CommitteeVote{Priority: proposal.Priority, Step: step}
 			vote.Validator, vote.Proof, vote.Signature = protocol.ValidatorID(id), proof, f.keys[id].Sign(vote.Digest(f.config.Network))
 			votes = append(votes, vote)

@@ -65,11 +65,7 @@ func (k *Keyring) IsBeaconKeyAbandoned() bool {
 // DrawSeats implements Cryptography.
 func (k *Keyring) DrawSeats(draw sortition.Draw) (protocol.VRFProof, Seats) {
 	proof, result := sortition.Prove(k.set.Network(), k.secrets.VRF, k.self.ID, draw)
-	expectedSeats := k.parameters.CommitteeSeats
-	if draw.Role == sortition.RoleProposer {
-		expectedSeats = k.parameters.ProposerSeats
-	}
-	return proof, Seats{result, sortition.CountSeats(result, k.self.Stake, k.set.TotalStake(), expectedSeats)}
+	return proof, Seats{result, sortition.CountSeats(result, k.self.Stake, k.set.TotalStake(), draw.Role.GetExpectedSeats(&k.parameters))}
 }
 
 // VerifySeats implements Cryptography.

@@ -144,5 +144,5 @@ func (c *Core) describePhase(seed BeaconStatus) (Phase, string) {
 	case c.now < p.start:
 		return PhaseScheduled, "the round has not reached its start time"
 	}
-	return PhaseSelecting, fmt.Sprintf("no proposal has the votes of %d committee seats yet", c.parameters.CommitteeThreshold)
+	return PhaseSelecting, "no proposal has the votes of a committee quorum yet"
 }

@@ -17,7 +17,7 @@ async function checkRounds(page: Page): Promise<void> {
   const [height, , , , seats, stake] = await latestRow.locator('td').allTextContents();
   const genesis = await page.request.get(new URL('/v1/genesis', page.url()).href);
   const { parameters } = (await genesis.json()) as { parameters: { committee_threshold: number } };
-  assert(Number(seats) >= parameters.committee_threshold, `seats is ${seats}`);
+  assert(Number(seats) >= parameters.committee_threshold / 2, `seats is ${seats}`);
   assert(parseFloat(stake ?? '') > 66.6, `stake is ${stake}`);
   await waitForText(page, '#rounds td:first-child', new RegExp(`^${Number(height) + 2}$`));
   await waitForText(page, '#latency-chart', /latency: [\d.,]+ ms/);
