@@ -11,6 +11,7 @@ type Batches interface {
 	DropBatch(hash protocol.Hash)
 	StartBatchDrop(hash protocol.Hash) (finish func())
 	RetainBatches(height uint64, manifest protocol.Manifest) (isComplete bool)
+	SyncBatches(manifest protocol.Manifest) error
 	HasBatch(hash protocol.Hash) bool
 	GetBatch(hash protocol.Hash) ([]byte, error)
 	ListPendingBatches() []*protocol.Batch

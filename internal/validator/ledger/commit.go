@@ -12,8 +12,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
+// commitMarkInterval is the ledger time in milliseconds between writes of the commit register, so that short rounds share one.
+const commitMarkInterval = 1000
+
 // commitMark is the value of the commit register. It is written after the log is synced, so an invalid
-// block at or below its height is damaged, and one above it is a torn write.
+// block at or below its height is damaged. One above it may be a torn write.
 type commitMark struct {
 	height  uint64
 	address store.Address // of the last record that was appended for a block
@@ -65,11 +68,20 @@ func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *Executio
 	if err := l.applyBlock(record, address, execution); err != nil {
 		return err
 	}
+	if record.Header.Timestamp < l.markTime+commitMarkInterval && l.isSegmentMarked(address) {
+		l.unmarkedAddress = address
+		return nil
+	}
 	return l.writeCommitMark(address)
 }
 
+func (l *Ledger) isSegmentMarked(address store.Address) bool {
+	return address>>blocklog.AddressOffsetBits <= l.mark.address>>blocklog.AddressOffsetBits
+}
+
 func (l *Ledger) writeCommitMark(address store.Address) error {
-	l.mark = commitMark{height: l.storedHeight, address: max(address, l.mark.address)}
+	l.mark = commitMark{height: l.storedHeight, address: max(address, l.unmarkedAddress, l.mark.address)}
+	l.markTime, l.unmarkedAddress = l.head.Header.Timestamp, 0
 	return l.commits.Write(&l.mark)
 }
 
@@ -77,7 +89,7 @@ func (l *Ledger) writeCommitMark(address store.Address) error {
 func (l *Ledger) markSegmentUsed(address store.Address) error {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
-	if address>>blocklog.AddressOffsetBits <= l.mark.address>>blocklog.AddressOffsetBits {
+	if l.isSegmentMarked(address) {
 		return nil
 	}
 	return l.writeCommitMark(address)

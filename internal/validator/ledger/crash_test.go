@@ -307,23 +307,78 @@ func TestFullDiskOrFailedSyncIsFatalAndNamesTheCause(t *testing.T) {
 	}
 }
 
-func TestRoundNeedsFiveSyncs(t *testing.T) {
-	f := newFixture(t, largeLimits)
-	var syncCount int
+// countSyncs returns the number of syncs that run makes.
+func (f *fixture) countSyncs(run func() error) (syncCount int) {
+	f.T.Helper()
 	f.disk.SetHook(func(operation, _ string) error {
 		if strings.HasPrefix(operation, "sync") {
 			syncCount++
 		}
 		return nil
 	})
-	for range 2 {
-		syncCount = 0
-		execution, err := f.executeBlock(nil, f.BuildRandomBatch(10, 4000), f.BuildRandomBatch(1, 0))
+	defer f.disk.SetHook(nil)
+	require.NoError(f.T, run())
+	return syncCount
+}
+
+func TestPrepareVoteAfterSyncBatchesNeedsOneSync(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	f.commitRandomBlocks(1)
+	execution, err := f.executeBlock(nil, f.BuildRandomBatch(10, 4000), f.BuildRandomBatch(1, 0))
+	require.NoError(t, err)
+	require.NoError(t, f.SyncBatches(execution.Manifest))
+	require.NoError(t, f.AddBatch(f.BuildRandomBatch(10, 4000)))
+	if count := f.countSyncs(func() error { return f.Votes.SaveVoteRecord([]byte("prepare"), execution.Manifest) }); count != 1 {
+		t.Errorf("the prepare vote made %d syncs, expected 1", count)
+	}
+	restarted := openFixture(t, f.disk.Crash(nil), largeLimits)
+	for _, hash := range execution.Manifest {
+		if _, err := restarted.GetBatch(hash); err != nil {
+			t.Errorf("a batch of the vote is lost after a power loss: %v", err)
+		}
+	}
+}
+
+func TestShortRoundsShareAWriteOfTheCommitRegister(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	f.commitRandomBlocks(1)
+	syncCount := 0
+	for range 10 {
+		batch := f.BuildRandomBatch(3, 10)
+		require.NoError(t, f.AddBatch(batch))
+		execution, err := f.Execute(nil, f.Head().Header.Timestamp+250, protocol.Manifest{batch.Hash})
 		require.NoError(t, err)
-		require.NoError(t, f.Votes.SaveVoteRecord([]byte("prepare"), execution.Manifest))
-		require.NoError(t, f.AddBatch(f.BuildRandomBatch(10, 4000)))
-		require.NoError(t, f.Votes.SaveVoteRecord([]byte("commit"), execution.Manifest))
-		require.NoError(t, f.Commit(f.buildBlock(execution), execution))
+		block := f.buildBlock(execution)
+		syncCount += f.countSyncs(func() error { return f.Commit(block, execution) })
+		if head := openFixture(t, f.disk.Crash(nil), largeLimits).Head(); head.Header != block.Header {
+			t.Errorf("the head has height %d after a power loss, expected %d", head.Header.Height, block.Header.Height)
+		}
+	}
+	if syncCount != 12 || f.mark.height != 9 {
+		t.Errorf("10 commits made %d syncs and marked height %d, expected 12 and 9", syncCount, f.mark.height)
+	}
+	require.NoError(t, f.Close())
+	var mark commitMark
+	register, err := store.OpenRegister(f.disk.Crash(nil), testDirectory+"/"+commitsName, &mark)
+	require.NoError(t, err)
+	require.NoError(t, register.Close())
+	if mark.height != 11 {
+		t.Errorf("the commit register has height %d after Close, expected 11", mark.height)
+	}
+}
+
+func TestRoundNeedsFiveSyncs(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	var syncCount int
+	for range 2 {
+		syncCount = f.countSyncs(func() error {
+			execution, err := f.executeBlock(nil, f.BuildRandomBatch(10, 4000), f.BuildRandomBatch(1, 0))
+			require.NoError(t, err)
+			require.NoError(t, f.Votes.SaveVoteRecord([]byte("prepare"), execution.Manifest))
+			require.NoError(t, f.AddBatch(f.BuildRandomBatch(10, 4000)))
+			require.NoError(t, f.Votes.SaveVoteRecord([]byte("commit"), execution.Manifest))
+			return f.Commit(f.buildBlock(execution), execution)
+		})
 	}
 	if syncCount != 5 {
 		t.Fatalf("a round made %d syncs, expected 5", syncCount)

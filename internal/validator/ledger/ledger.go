@@ -96,6 +96,9 @@ type Ledger struct {
 	commitMutex sync.Mutex
 	commits     *store.Register
 	mark        commitMark
+	// markTime is the head's timestamp at the last write of mark. unmarkedAddress is that of the last block after it, or 0.
+	markTime        protocol.Time
+	unmarkedAddress store.Address
 	// highestBatchAddress is the highest address that an applied block refers to.
 	highestBatchAddress store.Address
 	// orphans is empty once Open has released them. Until then each restart point lists them for the next Open.
@@ -186,11 +189,14 @@ func (l *Ledger) Close() (err error) {
 		}
 		l.indexWriter.waitForWrite()
 		l.backgroundTasks.Wait()
+		if l.unmarkedAddress != 0 && l.Err() == nil {
+			err = l.writeCommitMark(l.unmarkedAddress)
+		}
 		if l.batches != nil {
 			l.batches.Close()
 		}
 		if l.index != nil {
-			err = l.index.Close()
+			err = errors.Join(err, l.index.Close())
 		}
 		if l.checkpoints != nil {
 			err = errors.Join(err, l.checkpoints.Close())

@@ -188,6 +188,10 @@ func (n *node) performSlowAction(ctx context.Context, action consensus.Action) e
 	case consensus.ValidateBlock:
 		if verdict, hasVerdict := n.validateBlock(n.candidates.getContext(ctx, action.Block.Header.Height), action); hasVerdict {
 			n.postEvent(ctx, verdict)
+			if verdict.Err == nil {
+				// The disk works while the committee votes.
+				return n.ledger.SyncBatches(action.Block.Manifest)
+			}
 		}
 	case consensus.ApplyBlock:
 		n.observePhase("certified", action.Block.Header.Timestamp)

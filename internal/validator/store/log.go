@@ -56,8 +56,12 @@ type Log struct {
 	secret       [32]byte
 	segmentBytes int64
 
-	mutex           sync.Mutex
-	end             Address
+	// syncMutex makes a caller wait for a sync in progress, which may cover the caller's writes.
+	syncMutex sync.Mutex
+
+	mutex sync.Mutex
+	// Every record that was appended before durableEnd is durable.
+	end, durableEnd Address
 	writebackOffset int64
 	unsyncedBytes   int
 	buffer          []byte
@@ -75,7 +79,8 @@ func OpenLog(fileSystem vfs.FS, directory string, secret [32]byte, used Address,
 	for _, number := range numbers {
 		last = max(last, number)
 	}
-	return &Log{segments: segments, secret: secret, segmentBytes: segmentBytes, end: newAddress(last+1, 0)}, nil
+	end := newAddress(last+1, 0)
+	return &Log{segments: segments, secret: secret, segmentBytes: segmentBytes, end: end, durableEnd: end}, nil
 }
 
 func (l *Log) computeTag(address Address, header []byte) []byte {
@@ -221,10 +226,44 @@ func (l *Log) Refresh(address Address, label Label) error {
 
 // Sync makes every completed Append and Rewrite durable. It makes no system call if they already are.
 func (l *Log) Sync() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	return l.syncSegments()
+}
+
+// SyncThrough makes the appended records up to the one at address durable. Unlike Sync, it makes no system call and does not wait
+// if only later ones are not.
+func (l *Log) SyncThrough(address Address) error {
+	if l.isDurable(address) {
+		return nil
+	}
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	if l.isDurable(address) {
+		return nil
+	}
+	return l.syncSegments()
+}
+
+func (l *Log) isDurable(address Address) bool {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return address < l.durableEnd
+}
+
+// syncSegments needs l.syncMutex.
+func (l *Log) syncSegments() error {
+	l.mutex.Lock()
+	end := l.end
 	l.unsyncedBytes = 0
 	l.mutex.Unlock()
-	return l.segments.syncAll()
+	if err := l.segments.syncAll(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.durableEnd = end
+	return nil
 }
 
 // Discard releases the whole pages inside the payload of the record at address, which has

@@ -24,8 +24,6 @@ type segmentSet struct {
 	fileSystem vfs.FS
 	directory  string
 
-	// syncMutex makes a caller wait for a sync in progress, which may cover the caller's writes.
-	syncMutex sync.Mutex
 	// syncErr is permanent: after a failed fsync, a second one can succeed without the lost pages.
 	syncErr error
 
@@ -129,9 +127,8 @@ func (s *segmentSet) removeIdleSegment(number uint32) error {
 	return s.fileSystem.Remove(filepath.Join(s.directory, getSegmentName(number)))
 }
 
+// syncAll must not run concurrently with itself.
 func (s *segmentSet) syncAll() error {
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
 	s.mutex.Lock()
 	var dirty []*segment
 	for _, cached := range s.open {

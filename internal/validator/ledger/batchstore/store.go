@@ -32,9 +32,8 @@ type Config struct {
 
 // Store is safe for concurrent use, with one caller that applies blocks and one SaveVotedBatches at a time.
 type Store struct {
-	config         Config
-	table          *batchTable
-	durableBatches map[protocol.Hash]store.Address // those of the last SaveVotedBatches
+	config Config
+	table  *batchTable
 }
 
 // New returns an empty Store.

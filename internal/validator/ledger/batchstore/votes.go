@@ -2,6 +2,7 @@ package batchstore
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
@@ -37,29 +38,38 @@ func (s *Store) SaveVotedBatches(manifests []protocol.Manifest, saveRecord func(
 	return nil
 }
 
+// SyncBatches makes the held batches of manifest durable, so that a later vote for it waits only for the sync of the vote record.
+// A failure is fatal.
+func (s *Store) SyncBatches(manifest protocol.Manifest) error {
+	if err := s.config.CheckWritable(); err != nil {
+		return err
+	}
+	var records []*batchRecord
+	for _, hash := range manifest {
+		if record := s.table.findBatch(hash).record; record != nil {
+			records = append(records, record)
+		}
+	}
+	if _, err := s.syncRecords(records); err != nil {
+		return s.config.Fail(fmt.Errorf("sync the batches of a proposal: %w", err))
+	}
+	return nil
+}
+
 func (s *Store) syncRecords(records []*batchRecord) (voted []VotedBatch, _ error) {
 	if err := writeTogether(s.config.Log, records); err != nil {
 		return nil, err
 	}
-	// The batches of the previous record are durable, so a commit vote or a timeout needs one fsync.
-	needsLogSync := false
-	addresses := make(map[protocol.Hash]store.Address, len(records))
+	var lastAddress store.Address
 	for _, record := range records {
 		address, err := record.writeTo(s.config.Log)
 		if err != nil {
 			return nil, err
 		}
-		addresses[record.hash] = address
-		needsLogSync = needsLogSync || s.durableBatches[record.hash] != address
+		lastAddress = max(lastAddress, address)
 		voted = append(voted, VotedBatch{Hash: record.hash, Address: address})
 	}
-	if needsLogSync {
-		if err := s.config.Log.Sync(); err != nil {
-			return nil, err
-		}
-	}
-	s.durableBatches = addresses
-	return voted, nil
+	return voted, s.config.Log.SyncThrough(lastAddress)
 }
 
 // RestoreVotedBatches adds the batches of the stored vote record.
