@@ -1,6 +1,12 @@
 package transport
 
-import "github.com/dovetail-clearing/dovetail/protocol"
+import (
+	"net/netip"
+
+	"github.com/flynn/noise"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
 
 func (t *Transport) SetReceivedSequence(id protocol.ValidatorID, sequence uint64) {
 	t.mutex.Lock()
@@ -19,4 +25,16 @@ func (t *Transport) FixSendRate() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.scheduler.isFixed = true
+}
+
+// InstallSession gives id a session without a handshake. Both directions use key, and the peer knows this validator as ownID.
+func (t *Transport) InstallSession(id, ownID protocol.ValidatorID, address netip.AddrPort, key [32]byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := noise.UnsafeNewCipherState(noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256), key, 0)
+	p := t.findPeer(id)
+	t.installSession(p, &session{
+		sealer: newAEAD(state), opener: newAEAD(state), address: address, createdAt: t.readClock(),
+		localID: sessionID{dataFlag, byte(id >> 8), byte(id)}, remoteID: sessionID{dataFlag, byte(ownID >> 8), byte(ownID)},
+	})
 }

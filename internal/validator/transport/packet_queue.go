@@ -40,11 +40,7 @@ func (q *PacketQueue) Read(packets []Packet) (int, error) {
 	if q.isClosed {
 		return 0, net.ErrClosed
 	}
-	count := min(len(packets), len(q.packets))
-	for index, packet := range q.packets[:count] {
-		packet.Data = append(packets[index].Data[:0], packet.Data...)
-		packets[index] = packet
-	}
+	count := copy(packets, q.packets)
 	q.packets = slices.Delete(q.packets, 0, count)
 	return count, nil
 }

@@ -61,7 +61,6 @@ func (m *manualTransport) deliverPackets(receiver *manualTransport) {
 
 // connectPair completes a handshake that first initiates.
 func connectPair(t testing.TB, first, second *manualTransport, secondID protocol.ValidatorID) {
-	const never = 1 << 62
 	first.nextMaintenance, second.nextMaintenance = never, never
 	first.lastMaintenance, second.lastMaintenance = never, never
 	budget := 1

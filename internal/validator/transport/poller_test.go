@@ -50,7 +50,7 @@ func TestPollIntervalFollowsPacketRateAndContention(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				socket := &lateSocket{spacing: test.spacing, wakeDelay: test.wakeDelay, nextArrival: time.Now()}
-				poller := &socketPoller{socket: socket, packets: NewPackets(4 * batchPackets)}
+				poller := &socketPoller{socket: socket, packets: NewPackets(ReadBatchPackets)}
 				if interval := pollFor(t, poller, 10*time.Second); interval < test.minInterval || interval > test.maxInterval {
 					t.Errorf("interval is %s, expected %s to %s", interval, test.minInterval, test.maxInterval)
 				}
@@ -66,7 +66,7 @@ func TestPollIntervalFollowsPacketRateAndContention(t *testing.T) {
 func TestOnePauseIsNotContention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket := &lateSocket{spacing: time.Second, wakeDelay: 10 * time.Second, nextArrival: time.Now()}
-		if interval := pollFor(t, &socketPoller{socket: socket, packets: NewPackets(batchPackets)}, time.Second); interval > pollInterval {
+		if interval := pollFor(t, &socketPoller{socket: socket, packets: NewPackets(ReadBatchPackets)}, time.Second); interval > pollInterval {
 			t.Errorf("interval is %s after one pause, expected at most %s", interval, pollInterval)
 		}
 	})

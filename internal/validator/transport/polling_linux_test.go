@@ -55,7 +55,7 @@ type readFunc = func() ([]Packet, error)
 
 // openReader returns the read function of a polling strategy, and the address that it reads.
 func openReader(b *testing.B, strategy string) (readFunc, netip.AddrPort) {
-	packets := NewPackets(batchPackets)
+	packets := NewPackets(ReadBatchPackets)
 	if strategy == "net.UDPConn" {
 		conn, _, err := listenBuffered("127.0.0.1:0")
 		if err != nil {

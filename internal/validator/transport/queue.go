@@ -104,6 +104,7 @@ type sendQueue struct {
 	isReady bool
 	// isDirect means that the peer is in Scheduler.directPeers.
 	isDirect bool
+	dataHold
 }
 
 // PeerQueues holds one peer's messages, by channel. The zero value is empty.
@@ -145,7 +146,9 @@ func (s *Scheduler) Enqueue(channel Channel, recipient Recipient, message *Outbo
 		s.readyBytes[channel] += int(message.getCost())
 	}
 	if recipient.GetMaxDatagram() > 0 {
-		s.markQueueReady(channel, recipient, queue)
+		if channel != Data || !s.holdData(recipient, queue, message.EnqueuedAt) {
+			s.markQueueReady(channel, recipient, queue)
+		}
 		return true
 	}
 	for queue.queuedBytes > maxWaitingBytes && queue.getLength() > 1 {

@@ -36,7 +36,7 @@ type inbound struct {
 }
 
 func (t *Transport) runReceiver(ctx context.Context) {
-	poller := socketPoller{socket: t.socket, packets: NewPackets(batchPackets)}
+	poller := socketPoller{socket: t.socket, packets: make([]Packet, ReadBatchPackets)}
 	state := &inbound{}
 	for ctx.Err() == nil {
 		packets, err := poller.readPackets()
@@ -50,6 +50,7 @@ func (t *Transport) runReceiver(ctx context.Context) {
 		for _, packet := range packets {
 			t.receivePacket(state, packet)
 		}
+		t.wakeSenderIfReleaseDue()
 	}
 }
 

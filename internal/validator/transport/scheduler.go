@@ -3,9 +3,7 @@ package transport
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"math/rand/v2"
-	"time"
 )
 
 const (
@@ -68,6 +66,9 @@ type Scheduler struct {
 	// also get every other Data packet, so that forwards and shard assignments do not wait for a relayed shard.
 	directPeers  fifo[Recipient]
 	isDirectTurn bool
+	// heldPeers have Data that waits for releaseTime, and is not in readyBytes.
+	heldPeers   fifo[Recipient]
+	releaseTime instant
 	// turnPackets counts the packets of the first of each channel's readyPeers in its current turn.
 	turnPackets [queueCount]int
 	// dataLeadBytes is what Data has sent more than Fetch, within one datagram either way.
@@ -80,7 +81,7 @@ type Scheduler struct {
 
 // NewScheduler takes the arguments of NewRateControl.
 func NewScheduler(driver Driver, fixedRate int, random *rand.Rand, logger *slog.Logger, now instant) *Scheduler {
-	return &Scheduler{RateControl: NewRateControl(driver, fixedRate, random, logger, now), driver: driver}
+	return &Scheduler{RateControl: NewRateControl(driver, fixedRate, random, logger, now), driver: driver, releaseTime: never}
 }
 
 // GetQueuedBytes returns the size of the messages that wait on channel for peers with a session.
@@ -104,7 +105,7 @@ func (s *Scheduler) ExpediteMulticast(channel Channel, recipient Recipient, reci
 // expediteData adds recipient to directPeers if its Data queue would otherwise wait for a long broadcast.
 func (s *Scheduler) expediteData(recipient Recipient) {
 	queue := &recipient.GetQueues()[Data]
-	if s.readyPeers[Data].getLength() > longBroadcastPeers && !queue.isDirect && queue.getLength() > 0 && recipient.GetMaxDatagram() > 0 {
+	if s.readyPeers[Data].getLength() > longBroadcastPeers && queue.isReady && !queue.isDirect && queue.getLength() > 0 && recipient.GetMaxDatagram() > 0 {
 		queue.isDirect = true
 		s.directPeers.pushItem(recipient)
 	}
@@ -126,11 +127,12 @@ func (s *Scheduler) TakePacket(now instant) (recipient Recipient, frames []Outbo
 		s.frames[index].Message.releaseReference()
 	}
 	s.frames = s.frames[:0]
+	s.releaseHeldData(now)
 	for len(s.frames) == 0 {
 		channel, isReady := s.findReadyChannel()
 		if !isReady {
 			s.AdvanceRateControl(now)
-			return nil, nil, time.Duration(math.MaxInt64)
+			return nil, nil, s.getReleaseDeadline()
 		}
 		if s.pacer.GetReadyTime(channel, MaxDatagram) > now {
 			s.AdvanceRateControl(now)
@@ -194,7 +196,7 @@ func (s *Scheduler) advanceTurn(channel Channel, queue *sendQueue, hasSession bo
 	if s.turnPackets[channel]++; hasMore && s.turnPackets[channel] < turnLimit {
 		return
 	}
-	s.turnPackets[channel] = 0
+	s.turnPackets[channel], queue.wasHeld = 0, false
 	recipient := s.readyPeers[channel].popItem()
 	if hasMore {
 		s.readyPeers[channel].pushItem(recipient)

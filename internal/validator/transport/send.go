@@ -54,7 +54,7 @@ func (t *Transport) enqueueMessage(channel Channel, p *peer, message *OutboundMe
 }
 
 func (t *Transport) runSender(ctx context.Context) {
-	packets := NewPackets(batchPackets)
+	packets := NewPackets(writeBatchPackets)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var timerDue, lastErrorLog instant
@@ -130,7 +130,7 @@ func (t *Transport) encodePacket(p *peer, frames []OutboundFrame, packet *Packet
 		}
 		data = append(data, next.Data...)
 	}
-	packet.Address, packet.Data = p.current.address, t.sealFrames(p, p.path.padForConfirmation(data, now))
+	packet.Address, packet.Data = p.current.address, t.sealFrames(p, p.path.padForConfirmation(p.padForSegmentation(data), now))
 }
 
 // sealFrames sets the packet flags and encrypts packet for p's current session.

@@ -13,8 +13,10 @@ import (
 const MaxDatagram = 1472
 
 const (
-	// batchPackets is the most packets in one system call.
-	batchPackets = 32
+	// ReadBatchPackets is the most packets in one Socket.Read.
+	ReadBatchPackets = 128
+	// writeBatchPackets is the most packets in one sending system call.
+	writeBatchPackets = 32
 	// socketBufferBytes is a request; Linux caps it at net.core.rmem_max and net.core.wmem_max.
 	socketBufferBytes = 7 << 20
 )
@@ -32,9 +34,8 @@ type Packet struct {
 // Socket is a datagram socket. One goroutine calls Read, Wait and Sleep, another calls Write, and any
 // may call Close. After Close, the other methods return net.ErrClosed.
 type Socket interface {
-	// Read fills a prefix of packets and returns its length, without blocking. The caller supplies each
-	// Data with a capacity of at least MaxDatagram; Read copies into it and sets its length. A busy
-	// Transport calls Read every few milliseconds and never calls Wait.
+	// Read fills a prefix of packets and returns its length, without blocking. The caller may use and change each
+	// Data until the next Read. A busy Transport calls Read every few milliseconds and never calls Wait.
 	Read(packets []Packet) (int, error)
 	// Wait blocks until Read may return a packet, until deadline, or until Close. The zero deadline
 	// never expires. An expired deadline is no error, and Wait may return early.
@@ -63,7 +64,7 @@ type HostSocket interface {
 	GetBufferSizes() BufferSizes
 }
 
-// NewPackets returns count packets with buffers for Socket.Read.
+// NewPackets returns count packets with empty buffers of MaxDatagram bytes.
 func NewPackets(count int) []Packet {
 	packets := make([]Packet, count)
 	storage := make([]byte, count*MaxDatagram)

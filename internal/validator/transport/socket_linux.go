@@ -25,7 +25,7 @@ type mmsghdr struct {
 // socket. A Go timer or an ordinary system call would also wake the runtime's monitor thread, so
 // neither is used. See journal/socket-polling.md.
 type udpSocket struct {
-	// closeMutex is held for reading around every use of a descriptor number or of reads.storage.
+	// closeMutex is held for reading around every use of a descriptor number.
 	closeMutex      sync.RWMutex
 	isClosed        bool
 	descriptor      int
@@ -85,7 +85,7 @@ func (s *udpSocket) open(address string) error {
 	if err = unix.SetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_GRO, 1); err != nil {
 		return fmt.Errorf("enable UDP_GRO, which needs Linux 5.0: %w", err)
 	}
-	if s.reads.storage, err = unix.Mmap(-1, 0, batchPackets*maxMessageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+	if err = s.mapReadStorage(); err != nil {
 		return err
 	}
 	return s.openEpoll()
@@ -117,9 +117,6 @@ func (s *udpSocket) Close() (err error) {
 		if descriptor >= 0 {
 			err = errors.Join(err, unix.Close(descriptor))
 		}
-	}
-	if s.reads.storage != nil {
-		err = errors.Join(err, unix.Munmap(s.reads.storage))
 	}
 	if s.epollFile != nil {
 		err = errors.Join(err, s.epollFile.Close())

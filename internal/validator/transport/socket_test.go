@@ -124,7 +124,7 @@ func TestPacketsKeepTheirBoundariesThroughSegmentationOffload(t *testing.T) {
 				packets := transport.NewPackets(3)
 				require.NoError(t, receiver.Wait(deadline))
 				for _, packet := range packets[:require.Value(receiver.Read(packets))] {
-					actual = append(actual, packet.Data)
+					actual = append(actual, bytes.Clone(packet.Data))
 				}
 				if time.Now().After(deadline) {
 					t.Fatalf("%d of %d packets arrived in time", len(actual), len(expected[index]))
@@ -134,5 +134,27 @@ func TestPacketsKeepTheirBoundariesThroughSegmentationOffload(t *testing.T) {
 				t.Fatal("the received packets differ from the sent ones")
 			}
 		}
+	}
+}
+
+func TestReadKeepsTheRestOfAMessageWhileItReceivesMore(t *testing.T) {
+	sender, receiver := listenLoopback(t, "127.0.0.1:0"), listenLoopback(t, "127.0.0.1:0")
+	var actual []byte
+	packets := make([]transport.Packet, 3)
+	for _, numbers := range [][]byte{{0, 1, 2, 3}, {4, 5, 6, 7}, {8, 9, 10, 11}, nil} {
+		var sent []transport.Packet
+		for _, number := range numbers {
+			sent = append(sent, transport.Packet{Address: receiver.LocalAddress(), Data: []byte{number}})
+		}
+		require.NoError(t, sender.Write(sent))
+		for expectedCount := len(actual) + len(packets); len(actual) < expectedCount; {
+			require.NoError(t, receiver.Wait(time.Time{}))
+			for _, packet := range packets[:require.Value(receiver.Read(packets[:expectedCount-len(actual)]))] {
+				actual = append(actual, packet.Data...)
+			}
+		}
+	}
+	if len(slices.Compact(actual)) != 12 || !slices.IsSorted(actual) {
+		t.Errorf("the packets are %v, expected 0 to 11", actual)
 	}
 }

@@ -22,10 +22,10 @@ type segmentControl struct {
 
 // writeVector holds the arguments of one sendmmsg call. A message has one buffer for each of its packets.
 type writeVector struct {
-	headers   [batchPackets]mmsghdr
-	buffers   [batchPackets]unix.Iovec
-	addresses [batchPackets][unix.SizeofSockaddrInet6]byte
-	segments  [batchPackets]segmentControl
+	headers   [writeBatchPackets]mmsghdr
+	buffers   [writeBatchPackets]unix.Iovec
+	addresses [writeBatchPackets][unix.SizeofSockaddrInet6]byte
+	segments  [writeBatchPackets]segmentControl
 }
 
 // countSegments returns how many of the first packets the kernel can split from one message: they have one
@@ -50,7 +50,7 @@ func (s *udpSocket) Write(packets []Packet) error {
 
 func (s *udpSocket) writePackets(packets []Packet) (lastErr error) {
 	for len(packets) > 0 {
-		count := min(len(packets), batchPackets)
+		count := min(len(packets), writeBatchPackets)
 		sentCount, failedCount, err := s.writeMessages(packets[:count])
 		failed := packets[sentCount:][:failedCount]
 		packets = packets[sentCount+failedCount:]
@@ -71,7 +71,7 @@ func (s *udpSocket) writePackets(packets []Packet) (lastErr error) {
 	return lastErr
 }
 
-// writeMessages sends the first sentCount of at most batchPackets packets. With an error, the next
+// writeMessages sends the first sentCount of at most writeBatchPackets packets. With an error, the next
 // failedCount were one message that the host refused.
 func (s *udpSocket) writeMessages(packets []Packet) (sentCount, failedCount int, err error) {
 	headers := s.buildMessages(packets)

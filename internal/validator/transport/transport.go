@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -94,8 +95,11 @@ type Messenger interface {
 	GetSlowRoundTrip() time.Duration
 }
 
-// instant is a monotonic time, counted from Transport.clockOrigin. 0 means never.
+// instant is a monotonic time, counted from Transport.clockOrigin. An event that has not happened has 0.
 type instant = time.Duration
+
+// never is the due time of what is not due.
+const never instant = math.MaxInt64
 
 // Transport is safe for concurrent use. It runs one goroutine each to receive, to send and to resolve
 // host names.

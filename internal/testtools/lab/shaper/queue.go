@@ -20,6 +20,14 @@ type heldPacket struct {
 	data    []byte
 	// remainingHops, unless empty, makes the packet enter the next shared link at dueTime.
 	remainingHops hopSet
+	// isBorrowed means that data belongs to the socket, whose next Read overwrites it.
+	isBorrowed bool
+}
+
+func (p *heldPacket) copyBorrowedData(buffers *bufferPool) {
+	if p.isBorrowed {
+		p.data, p.isBorrowed = append(buffers.get(), p.data...), false
+	}
 }
 
 // packetHeap is a binary min-heap on dueTime. Unlike container/heap, it allocates nothing per packet.

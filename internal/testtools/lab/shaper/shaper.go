@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	readBatchPackets = 32
 	// maxSleep bounds the time for which Wait ignores Close.
 	maxSleep = 20 * time.Millisecond
 	// jitterLookaheadDivisor lets at most the fastest twentieth of packets be late, by at most a twentieth
@@ -58,6 +57,8 @@ type Shaper struct {
 	ingressCap     bandwidthCap
 	receiveBuffers bufferPool
 	lastDueTimes   []time.Duration // by peer
+	// deliveredBuffers are those of the latest Read's packets.
+	deliveredBuffers [][]byte
 
 	sendMutex   sync.Mutex
 	writeBatch  []transport.Packet
@@ -72,7 +73,7 @@ func New(config Config, set *counters.Set, siteLink, firmLink *SharedLink) *Shap
 	s := &Shaper{
 		config: config, counters: set, origin: time.Now(), lookahead: maxSleep,
 		ingressCap: bandwidthCap{maxQueueDelay: config.Network.GetQueueDelay()}, egressCap: bandwidthCap{maxQueueDelay: config.Network.GetQueueDelay()},
-		random: rand.New(rand.NewChaCha8(config.Seed)), readBatch: make([]transport.Packet, readBatchPackets),
+		random: rand.New(rand.NewChaCha8(config.Seed)), readBatch: make([]transport.Packet, transport.ReadBatchPackets),
 		lastDueTimes: make([]time.Duration, len(config.Delays)),
 	}
 	for peer := range config.Delays {
@@ -81,9 +82,6 @@ func New(config Config, set *counters.Set, siteLink, firmLink *SharedLink) *Shap
 	}
 	s.addSharedLink(siteLink, config.Network.SiteBandwidthMbit, config.Sites, counters.SiteLinkDroppedPackets)
 	s.addSharedLink(firmLink, config.Network.FirmBandwidthMbit, config.Firms, counters.FirmLinkDroppedPackets)
-	for index := range s.readBatch {
-		s.readBatch[index].Data = s.receiveBuffers.get()
-	}
 	s.egressTimer = time.AfterFunc(time.Hour, s.drainEgressQueue)
 	s.egressTimer.Stop()
 	s.SetRules(nil)
@@ -98,21 +96,29 @@ func (s *Shaper) Wrap(socket transport.Socket) transport.Socket {
 
 // Read implements transport.Socket.
 func (s *Shaper) Read(packets []transport.Packet) (int, error) {
+	for _, buffer := range s.deliveredBuffers {
+		s.receiveBuffers.put(buffer)
+	}
+	s.deliveredBuffers = s.deliveredBuffers[:0]
 	current := s.conditions.Load()
-	for count := readBatchPackets; count == readBatchPackets; {
-		var err error
-		if count, err = s.Socket.Read(s.readBatch); err != nil {
-			return 0, err
+	now, err := s.drainSocket(current)
+	if err != nil {
+		return 0, err
+	}
+	count, byteCount, siteByteCount := 0, 0, 0
+	deliverPacket := func(packet *heldPacket) {
+		packets[count] = transport.Packet{Address: packet.address, Data: packet.data, ArrivalTime: s.origin.Add(packet.dueTime)}
+		count, byteCount = count+1, byteCount+len(packet.data)
+		if peer := int(packet.address.Port()) - s.config.BasePort; s.config.Sites[peer] != s.config.Sites[s.config.Index] {
+			siteByteCount += len(packet.data)
 		}
-		for index := range count {
-			s.holdPacket(current, &s.readBatch[index])
-		}
-		// A flood must not keep Read from returning.
-		if len(s.inFlight) >= maxHeldPackets {
-			break
+		if !packet.isBorrowed {
+			s.deliveredBuffers = append(s.deliveredBuffers, packet.data)
 		}
 	}
-	now := time.Since(s.origin)
+	for count < len(packets) && s.ingressQueue.hasDuePacket(now) {
+		deliverPacket(new(s.ingressQueue.pop()))
+	}
 	for s.inFlight.hasDuePacket(now) {
 		packet, isAdmitted := s.inFlight.pop(), false
 		if packet.remainingHops != 0 {
@@ -122,22 +128,18 @@ func (s *Shaper) Read(packets []transport.Packet) (int, error) {
 		if len(s.ingressQueue) < maxHeldPackets {
 			packet.dueTime, isAdmitted = s.ingressCap.admit(packet.dueTime, len(packet.data), current.byteTime)
 		}
-		if isAdmitted {
-			s.ingressQueue.push(packet)
-		} else {
+		switch {
+		case !isAdmitted:
 			s.counters.Add(counters.QueueDroppedPackets, 1)
-			s.receiveBuffers.put(packet.data)
+			if !packet.isBorrowed {
+				s.receiveBuffers.put(packet.data)
+			}
+		case len(s.ingressQueue) == 0 && packet.dueTime <= now && count < len(packets):
+			deliverPacket(&packet)
+		default:
+			packet.copyBorrowedData(&s.receiveBuffers)
+			s.ingressQueue.push(packet)
 		}
-	}
-	count, byteCount, siteByteCount := 0, 0, 0
-	for ; count < len(packets) && s.ingressQueue.hasDuePacket(now); count++ {
-		packet := s.ingressQueue.pop()
-		packets[count] = transport.Packet{Address: packet.address, Data: append(packets[count].Data[:0], packet.data...), ArrivalTime: s.origin.Add(packet.dueTime)}
-		byteCount += len(packet.data)
-		if peer := int(packet.address.Port()) - s.config.BasePort; s.config.Sites[peer] != s.config.Sites[s.config.Index] {
-			siteByteCount += len(packet.data)
-		}
-		s.receiveBuffers.put(packet.data)
 	}
 	s.counters.Add(counters.ReceivedPackets, count)
 	s.counters.Add(counters.ReceivedBytes, byteCount)
@@ -145,30 +147,53 @@ func (s *Shaper) Read(packets []transport.Packet) (int, error) {
 	return count, nil
 }
 
-// holdPacket drops packet, or takes its buffer and gives it a free one.
-func (s *Shaper) holdPacket(current *conditions, packet *transport.Packet) {
+// drainSocket moves the socket's packets to inFlight, and returns the time. Only those that are due then can be borrowed.
+func (s *Shaper) drainSocket(current *conditions) (time.Duration, error) {
+	for {
+		count, err := s.Socket.Read(s.readBatch)
+		if err != nil {
+			return 0, err
+		}
+		// A flood must not keep Read from returning.
+		now, isLast := time.Since(s.origin), count < len(s.readBatch) || len(s.inFlight) >= maxHeldPackets
+		for index := range count {
+			if packet, isKept := s.delayPacket(current, &s.readBatch[index]); isKept {
+				if !isLast || packet.dueTime > now || packet.remainingHops != 0 {
+					packet.copyBorrowedData(&s.receiveBuffers)
+				}
+				s.inFlight.push(packet)
+			}
+		}
+		if isLast {
+			return now, nil
+		}
+	}
+}
+
+// delayPacket applies the link of packet, which may drop it.
+func (s *Shaper) delayPacket(current *conditions, packet *transport.Packet) (_ heldPacket, isKept bool) {
 	peer := int(packet.Address.Port()) - s.config.BasePort
 	isFromSecondTwin := peer >= len(current.links)
 	if isFromSecondTwin {
 		peer -= len(current.links)
 	}
 	if peer < 0 || peer >= len(current.links) {
-		return
+		return heldPacket{}, false
 	}
 	link := &current.links[peer]
 	switch {
 	case link.dropsReceived || isFromSecondTwin != link.reachesSecondTwin:
 		s.counters.Add(counters.PartitionedPackets, 1)
-		return
+		return heldPacket{}, false
 	case link.maxPacketBytes > 0 && len(packet.Data) > link.maxPacketBytes:
 		s.counters.Add(counters.OversizedPackets, 1)
-		return
+		return heldPacket{}, false
 	case link.lossRate > 0 && s.random.Float64() < link.lossRate:
 		s.counters.Add(counters.LostPackets, 1)
-		return
+		return heldPacket{}, false
 	case len(s.inFlight) >= maxHeldPackets:
 		s.counters.Add(counters.QueueDroppedPackets, 1)
-		return
+		return heldPacket{}, false
 	case isFromSecondTwin:
 		s.counters.Add(counters.SecondTwinPackets, 1)
 	case link.isDegraded:
@@ -179,8 +204,8 @@ func (s *Shaper) holdPacket(current *conditions, packet *transport.Packet) {
 		dueTime = max(dueTime, s.lastDueTimes[peer]+1)
 		s.lastDueTimes[peer] = dueTime
 	}
-	s.inFlight.push(heldPacket{dueTime: dueTime, address: netip.AddrPortFrom(packet.Address.Addr(), uint16(s.config.BasePort+peer)), data: packet.Data, remainingHops: s.selectHops(s.ingressHops, peer)})
-	packet.Data = s.receiveBuffers.get()
+	source := netip.AddrPortFrom(packet.Address.Addr(), uint16(s.config.BasePort+peer))
+	return heldPacket{dueTime: dueTime, address: source, data: packet.Data, isBorrowed: true, remainingHops: s.selectHops(s.ingressHops, peer)}, true
 }
 
 // Wait implements transport.Socket.
@@ -249,7 +274,10 @@ func (s *Shaper) flushWriteBatch(now time.Duration) error {
 			s.writeBatch = append(s.writeBatch, transport.Packet{Address: packet.address, Data: packet.data})
 		}
 	}
-	err := s.Socket.Write(s.writeBatch)
+	var err error
+	if len(s.writeBatch) > 0 {
+		err = s.Socket.Write(s.writeBatch)
+	}
 	for _, packet := range s.writeBatch[unqueuedCount:] {
 		s.sendBuffers.put(packet.Data)
 	}

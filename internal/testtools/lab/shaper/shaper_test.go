@@ -135,6 +135,29 @@ func TestDelayJitterLossAndOrder(t *testing.T) {
 	}
 }
 
+// testSocket overwrites the packets of its previous Read, as the host's socket does.
+func TestHeldPacketsOutliveTheSocketsBuffers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const packetCount = 3 * transport.ReadBatchPackets / 2
+		network := newTestNetwork(scenario.Network{})
+		packets, seenCounts := make([]transport.Packet, 8), make([]int, packetCount)
+		for range 3 {
+			network.send(0, 1, packetCount)
+			time.Sleep(2 * linkDelay)
+			count, _ := network.shapers[1].Read(packets)
+			for _, packet := range packets[:count] {
+				seenCounts[binary.BigEndian.Uint32(packet.Data[1246:])]++
+			}
+		}
+		for _, received := range network.receive(1) {
+			seenCounts[received.number]++
+		}
+		if slices.Min(seenCounts) != 3 || slices.Max(seenCounts) != 3 {
+			t.Errorf("the packets arrived %v times, expected 3 times each", seenCounts)
+		}
+	})
+}
+
 func TestBandwidthCapQueuesAndDropsInEachDirection(t *testing.T) {
 	for _, cappedValidator := range []int{0, 1} {
 		synctest.Test(t, func(t *testing.T) {
@@ -263,12 +286,15 @@ func TestRulesCutTheExpectedLinks(t *testing.T) {
 }
 
 // endlessSocket has twelve packets for every Read.
-type endlessSocket struct{ transport.Socket }
+type endlessSocket struct {
+	transport.Socket
+	data [1400]byte
+}
 
 func (s *endlessSocket) Read(packets []transport.Packet) (int, error) {
 	now := time.Now()
 	for index := range 12 {
-		packets[index] = transport.Packet{Address: getAddress(index % validatorCount), Data: packets[index].Data[:1400], ArrivalTime: now}
+		packets[index] = transport.Packet{Address: getAddress(index % validatorCount), Data: s.data[:], ArrivalTime: now}
 	}
 	return 12, nil
 }
