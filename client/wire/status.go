@@ -33,6 +33,8 @@ type Health struct {
 type Diagnosis struct {
 	// Validator is nil if none of the node's keys is in the current snapshot.
 	Validator *protocol.ValidatorID `json:"validator,omitempty"`
+	// Observer is set only by an observer. The stake, the beacon and the equivocators are then as one of its validators sees them.
+	Observer *ObserverStatus `json:"observer,omitempty"`
 	// State names the restart phase, such as "recovering", "catching_up" or "voting".
 	State string `json:"state"`
 	// Round and Period are the consensus position. The API omits Round while the head may not be shown.
@@ -62,6 +64,21 @@ type Diagnosis struct {
 
 	PendingTransfers       int   `json:"pending_transfers"`
 	OldestPendingAgeMillis int64 `json:"oldest_pending_age_ms"`
+}
+
+// ObserverStatus describes the validators that an observer follows.
+type ObserverStatus struct {
+	// Firm runs them. It is nil until one has answered.
+	Firm       *protocol.FirmID    `json:"firm,omitempty"`
+	Validators []ObservedValidator `json:"validators"`
+}
+
+// ObservedValidator is the latest report of one of an observer's validators.
+type ObservedValidator struct {
+	URL    string `json:"url"`
+	Height uint64 `json:"height"`
+	// Problem is empty while the validator is current, accepts transactions, and has failed no recent request.
+	Problem string `json:"problem,omitzero"`
 }
 
 // Resource is something that can run out or lapse.

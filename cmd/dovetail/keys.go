@@ -165,7 +165,7 @@ interruption, or with a higher --validators.`,
 func newKeysGenerateCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "generate FILE",
-		Short:   "Create one payment, administration or access key",
+		Short:   "Create one payment, administration, access, observer or supervisor key",
 		Long:    "Create one Ed25519 key in PKCS #8 PEM form. 'dovetail firm add-key' registers it and gives it a role.",
 		Example: "  dovetail keys generate acme/payment-2.pem",
 		Args:    cobra.ExactArgs(1),

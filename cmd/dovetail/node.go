@@ -19,7 +19,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "node",
-		Short:   "Initialize, run and recover a validator",
+		Short:   "Initialize, run and recover a validator, or run an observer",
 		Example: "  dovetail node init --config node.json --launch-date 2027-03-01\n  dovetail node run --config node.json",
 	}
 	command.AddCommand(newNodeInitCommand(), newNodeRunCommand(), newNodeRecoverCommand(), newNodeAbandonBeaconKeyCommand())
@@ -35,6 +35,11 @@ func attachNodeConfig(command *cobra.Command, run func(config node.Config) error
 		config, err := node.ReadConfig(*path)
 		if err != nil {
 			return err
+		}
+		if command.Name() != "run" {
+			if err := config.RequireValidator(); err != nil {
+				return err
+			}
 		}
 		return run(config)
 	}
@@ -79,8 +84,8 @@ date as a constant, so that the script cannot initialize a replacement host.`,
 func newNodeRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "run",
-		Short:   "Run a validator until SIGINT or SIGTERM",
-		Long:    "Run a validator until SIGINT or SIGTERM. Logs go to standard error, one JSON object a line.\nWith --json, so does the error that ends the process. SIGHUP and a closed log do not stop it.",
+		Short:   "Run a validator or an observer until SIGINT or SIGTERM",
+		Long:    "Run a validator until SIGINT or SIGTERM, or an observer if the configuration has the key \"observer\".\nLogs go to standard error, one JSON object a line.\nWith --json, so does the error that ends the process. SIGHUP and a closed log do not stop it.",
 		Example: "  dovetail node run --config /etc/dovetail/node.json",
 	}
 	return attachNodeConfig(command, func(config node.Config) error {

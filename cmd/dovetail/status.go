@@ -141,7 +141,9 @@ func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
 	formatShare := func(stake uint64) string {
 		return fmt.Sprintf("%.1f%%", 100*float64(stake)/float64(max(node.TotalStake, 1)))
 	}
-	if node.Validator != nil {
+	if node.Observer != nil {
+		fmt.Fprintf(output, "observer     %s", node.State)
+	} else if node.Validator != nil {
 		fmt.Fprintf(output, "validator    %d, %s", *node.Validator, node.State)
 	} else {
 		fmt.Fprintf(output, "validator    not in the current snapshot, %s", node.State)
@@ -159,6 +161,11 @@ func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
 	fmt.Fprintf(output, "\nledger       %s; block age %s\n", progress, formatAge(node.BlockAgeMillis))
 	for _, cause := range node.Causes {
 		fmt.Fprintf(output, "cause        %s\n", cause)
+	}
+	if node.Observer != nil {
+		for _, validator := range node.Observer.Validators {
+			fmt.Fprintf(output, "follows      %s %s\n", validator.URL, cmp.Or(validator.Problem, fmt.Sprint("at height ", validator.Height)))
+		}
 	}
 	fmt.Fprintf(output, "stake        %s reachable; a block needs more than 2/3\n", formatShare(node.ReachableStake))
 	for _, firm := range node.UnreachableFirms {

@@ -18,6 +18,8 @@ import (
 // caller is the authenticated origin of a request. If no flag is set, it is the public.
 type caller struct {
 	isOperator bool
+	// isObserver accompanies isOperator for an observer's key, on the routes that admit one.
+	isObserver bool
 	isMember   bool
 	// isMonitor is set only on a monitoring route, while the validator is catching up.
 	isMonitor bool
@@ -40,23 +42,25 @@ func (c *caller) requireFirm(firm protocol.FirmID) error {
 }
 
 // identifyCaller consults the current registry, so a revoked key stops working on open connections too.
-func (s *Server) identifyCaller(origin *connection) caller {
+func (s *Server) identifyCaller(route *route, origin *connection) caller {
 	if origin.tls == nil {
 		if origin.address.IsLoopback() && origin.operatorErr == nil {
 			return caller{isOperator: true, limits: &s.limits.operator}
 		}
-	} else if firm, isMember := s.connections.identifyConnection(origin); isMember {
+	} else if firm, isMember := s.connections.identifyConnection(origin); isMember && firm != observerOwner {
 		return caller{isMember: true, firm: firm, limits: s.limits.getFirmLimits(firm)}
+	} else if isMember && route.admitsObservers() {
+		return caller{isOperator: true, isObserver: true, limits: &s.limits.observer}
 	}
 	return caller{limits: s.limits.getHostLimits(origin.address)}
 }
 
 // identifyRouteCaller is identifyCaller, but accepts a monitoring key while the registry may be of any age.
 func (s *Server) identifyRouteCaller(route *route, c *call) caller {
-	if route.isMonitoring() && c.isCatchingUp() && hasMonitoringKey(c.connection, s.monitoringKeys) {
+	if route.isMonitoring() && c.isCatchingUp() && hasListedKey(c.connection, s.monitoringKeys) {
 		return caller{isMonitor: true, limits: &s.limits.monitor}
 	}
-	return s.identifyCaller(c.connection)
+	return s.identifyCaller(route, c.connection)
 }
 
 // findClientKey returns the Ed25519 key of the client's certificate.
@@ -79,13 +83,13 @@ func findAccessFirm(socket *tls.Conn, registry *ledger.Registry) (_ protocol.Fir
 	return firm, isKnown && role == protocol.RoleAccess
 }
 
-// hasMonitoringKey reports whether origin has a client certificate with one of monitoringKeys.
-func hasMonitoringKey(origin *connection, monitoringKeys []protocol.PublicKey) bool {
+// hasListedKey reports whether origin has a client certificate with one of keys.
+func hasListedKey(origin *connection, keys []protocol.PublicKey) bool {
 	if origin.tls == nil {
 		return false
 	}
 	key, exists := findClientKey(origin.tls)
-	return exists && slices.Contains(monitoringKeys, key)
+	return exists && slices.Contains(keys, key)
 }
 
 // ListDefaultOperators returns the IDs of the users that can read the data directory anyway.
@@ -105,16 +109,20 @@ func (c *call) checkCredential(route *route) error {
 	return newProblem(wire.CodeUnauthenticated, "%s requires operator access, but %v", route.path, c.connection.operatorErr)
 }
 
-// isValidatorOwner reports whether the caller is a local user, or the firm that runs this validator.
+// isValidatorOwner reports whether the caller is a local user, or the firm that runs this validator or observer.
 func (s *Server) isValidatorOwner(c *call) bool {
 	if c.connection.tls == nil || c.isMonitor {
 		return true
 	}
-	self, validators := s.readDiagnosis().Validator, s.ledger.Head().Registry.Validators
+	diagnosis := s.readDiagnosis()
+	if observer := diagnosis.Observer; observer != nil {
+		return observer.Firm != nil && c.isMember && c.firm == *observer.Firm
+	}
+	self, validators := diagnosis.Validator, s.ledger.Head().Registry.Validators
 	if self == nil || int(*self) >= len(validators) {
 		return false
 	}
-	return c.mayAccess(validators[*self].Firm)
+	return c.isMember && c.firm == validators[*self].Firm
 }
 
 // recheckAccess fails once the access key of a member's request is revoked. A revocation is permanent, so a success covers

@@ -33,7 +33,8 @@ type Freshness struct {
 	Err error
 }
 
-// Backend is the running validator behind the API. Its methods are called concurrently and must not block.
+// Backend is the running validator behind the API. Its methods are called concurrently and must not block, except that
+// SubmitAll may wait for a validator's acknowledgment.
 type Backend interface {
 	// CheckCapacity returns the error that SubmitAll would return for a transaction of firm. It
 	// reserves nothing. The API calls it before it verifies any signature.

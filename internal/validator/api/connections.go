@@ -77,6 +77,7 @@ type connectionTable struct {
 	getRegistry func() *ledger.Registry
 	// operatorUserIDs are the local users whose connections without TLS have operator access.
 	operatorUserIDs []int
+	observerKeys    []protocol.PublicKey
 	openCounts      *prometheus.GaugeVec
 	closedCounts    *prometheus.CounterVec
 	// The budgets are separate, so that no flood uses up another's.
@@ -189,9 +190,12 @@ func (t *connectionTable) checkOperator(accepted net.Conn) error {
 	return nil
 }
 
-// identifyConnection moves a TLS connection to the pool that its key is entitled to now, and returns that key's firm.
+// identifyConnection moves a TLS connection to the pool that its key is entitled to now, and returns that key's firm, or observerOwner.
 func (t *connectionTable) identifyConnection(c *connection) (firm protocol.FirmID, isMember bool) {
-	if firm, isMember = findAccessFirm(c.tls, t.getRegistry()); c.isMember.Load() == isMember {
+	if firm, isMember = findAccessFirm(c.tls, t.getRegistry()); !isMember && hasListedKey(c, t.observerKeys) {
+		firm, isMember = observerOwner, true
+	}
+	if c.isMember.Load() == isMember {
 		return firm, isMember
 	}
 	pool, owner := t.public, connectionOwner{host: getHostPrefix(c.address)}

@@ -34,7 +34,7 @@ func (s *Server) updateGate(c *call) {
 // checkGate returns c.gateErr if the route needs an open gate for this caller.
 func (s *Server) checkGate(route *route, c *call) error {
 	// A registry that is behind may hold a revoked access key, or lack a new one.
-	needsRegistry := !route.isPublic && c.connection.tls != nil
+	needsRegistry := !route.isPublic && c.connection.tls != nil && !c.isObserver
 	switch {
 	case c.gateErr == nil || c.isMonitor || route.gate != gateAlways && !needsRegistry:
 		return nil

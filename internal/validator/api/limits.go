@@ -84,7 +84,7 @@ func (q *quota) isUnused() bool {
 	return q.used == 0
 }
 
-// callerLimits are the limits of one firm, of the operator, of all monitoring keys, or of one public host. The rates are separate,
+// callerLimits are the limits of one firm, of the operator, of all observers, of all monitoring keys, or of one public host. The rates are separate,
 // so that a long statement blocks neither the firm's lookups nor its payments.
 type callerLimits struct {
 	reads, transfers *rate.Limiter
@@ -103,9 +103,9 @@ type callerLimits struct {
 }
 
 type limitTable struct {
-	firmRate                       int
-	public, operator, monitor      callerLimits
-	sharedBodyBytes, sharedWaiters quota
+	firmRate                            int
+	public, operator, observer, monitor callerLimits
+	sharedBodyBytes, sharedWaiters      quota
 
 	mutex sync.Mutex
 	firms map[protocol.FirmID]*callerLimits // only firms in the registry
@@ -166,14 +166,12 @@ func newLimitTable(firmRate int) *limitTable {
 			requests: quota{limit: maxHostRequests},
 			streams:  quota{limit: maxHostStreams},
 		},
-		operator: callerLimits{
-			reads: unlimited, transfers: unlimited, records: unlimited,
-			probes:   quota{limit: maxHostRequests},
-			requests: quota{limit: maxOperatorRequests},
-			streams:  quota{limit: maxOperatorStreams},
-		},
 	}
-	t.setMemoryQuotas(&t.operator, maxSharedBodyBytes, maxSharedWaiters)
+	for _, limits := range []*callerLimits{&t.operator, &t.observer} {
+		limits.reads, limits.transfers, limits.records = unlimited, unlimited, unlimited
+		limits.probes.limit, limits.requests.limit, limits.streams.limit = maxHostRequests, maxOperatorRequests, maxOperatorStreams
+		t.setMemoryQuotas(limits, maxSharedBodyBytes, maxSharedWaiters)
+	}
 	return t
 }
 

@@ -95,7 +95,7 @@ func listRoutes() []route {
 
 func (s *Server) buildMux() *http.ServeMux {
 	mux := http.NewServeMux()
-	for _, route := range append(listRoutes(), newConsoleRoute()) {
+	for _, route := range slices.Concat(listRoutes(), listObserverRoutes(), []route{newConsoleRoute()}) {
 		mux.Handle(route.path, s.wrapHandler(func(c *call) error { return s.serveRoute(&route, c) }))
 	}
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))

@@ -51,6 +51,8 @@ type Config struct {
 	OperatorUserIDs []int
 	// MonitoringKeys read the diagnosis, versions, evidence and metrics over TLS until the validator has caught up. No access key does.
 	MonitoringKeys []protocol.PublicKey
+	// Observers, unless nil, lets observers follow this server.
+	Observers *ObserverSource
 	// WallClock defaults to time.Now.
 	WallClock func() time.Time
 }
@@ -68,6 +70,7 @@ type Server struct {
 	wallClock   func() time.Time
 
 	monitoringKeys []protocol.PublicKey
+	observers      *ObserverSource
 
 	metricsHandler http.Handler
 	rejections     *prometheus.CounterVec
@@ -122,6 +125,9 @@ func New(config Config) (*Server, error) {
 	s.connections.operatorUserIDs = config.OperatorUserIDs
 	if config.OperatorUserIDs == nil {
 		s.connections.operatorUserIDs = ListDefaultOperators()
+	}
+	if s.observers = config.Observers; s.observers != nil {
+		s.connections.observerKeys = s.observers.Keys
 	}
 	s.genesis.State = nil
 	s.networkText = []string{s.network.String()}

@@ -30,7 +30,7 @@ func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
 	if (&call{request: request, connection: origin}).checkOrigin(&route{path: metricsPath}) != nil {
 		return false
 	}
-	return origin.tls == nil || hasMonitoringKey(origin, u.MonitoringKeys)
+	return origin.tls == nil || hasListedKey(origin, u.MonitoringKeys)
 }
 
 // Serve answers /healthz and /metrics until ctx ends, and gives every other request the code unavailable with the result

@@ -79,6 +79,14 @@ type Request struct {
 	Verify func(data []byte) error
 }
 
+// GetHeight returns the height of the certified block to which the object belongs, or 0.
+func (r *Request) GetHeight() uint64 {
+	if (r.Kind == KindCertifiedBlock || r.Kind == KindCertifiedBatch) && len(r.Key) >= heightBytes {
+		return binary.BigEndian.Uint64(r.Key)
+	}
+	return 0
+}
+
 // batchKey names a batch of a certified block.
 type batchKey struct {
 	height uint64

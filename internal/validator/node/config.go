@@ -1,4 +1,4 @@
-// Package node connects consensus, the data plane, the ledger and the API into one validator.
+// Package node connects consensus, the data plane, the ledger and the API into one validator, or the last two into an observer.
 package node
 
 import (
@@ -39,10 +39,10 @@ const (
 type Config struct {
 	FormatVersion uint8  `json:"format_version"`
 	GenesisFile   string `json:"genesis_file"`
-	KeyDirectory  string `json:"key_directory"`
+	KeyDirectory  string `json:"key_directory,omitempty"`
 	DataDirectory string `json:"data_directory"`
 	// PeerAddress is the local UDP address for the peer network.
-	PeerAddress string `json:"peer_address"`
+	PeerAddress string `json:"peer_address,omitempty"`
 	// APIAddress is the local TCP address of the API. Any host but loopback needs the TLS files.
 	APIAddress         string `json:"api_address,omitempty"`
 	TLSCertificateFile string `json:"tls_certificate_file,omitempty"`
@@ -54,6 +54,10 @@ type Config struct {
 	OperatorUsers []string `json:"operator_users,omitempty"`
 	// MonitoringKeys is api.Config.MonitoringKeys.
 	MonitoringKeys []protocol.PublicKey `json:"monitoring_keys,omitempty"`
+	// ObserverKeys are the keys with which observers may follow this validator over TLS.
+	ObserverKeys []protocol.PublicKey `json:"observer_keys,omitempty"`
+	// Observer, unless nil, replaces KeyDirectory and PeerAddress.
+	Observer *ObserverConfig `json:"observer,omitempty"`
 	// Archive, unless nil, takes the old blocks, which then leave the data directory.
 	Archive *archive.Config `json:"archive,omitempty"`
 	// BootstrapPeers are contacted in addition to the registry's validators. A validator with an empty
@@ -100,6 +104,9 @@ func ReadConfig(path string) (Config, error) {
 	paths := []*string{&config.GenesisFile, &config.KeyDirectory, &config.DataDirectory, &config.TLSCertificateFile, &config.TLSKeyFile}
 	if config.Archive != nil {
 		paths = append(paths, config.Archive.ListPaths()...)
+	}
+	if config.Observer != nil {
+		paths = append(paths, &config.Observer.KeyFile, &config.Observer.TLSCAFile)
 	}
 	for _, field := range paths {
 		if *field != "" && !filepath.IsAbs(*field) {
@@ -192,9 +199,9 @@ func (c *Config) validate() error {
 		isRequired, isAddress bool
 	}{
 		{"genesis_file", c.GenesisFile, true, false},
-		{"key_directory", c.KeyDirectory, true, false},
+		{"key_directory", c.KeyDirectory, c.Observer == nil, false},
 		{"data_directory", c.DataDirectory, true, false},
-		{"peer_address", c.PeerAddress, true, true},
+		{"peer_address", c.PeerAddress, c.Observer == nil, true},
 		{"api_address", c.APIAddress, true, true},
 		{"operator_address", c.OperatorAddress, false, true},
 		{"tls_certificate_file", c.TLSCertificateFile, c.TLSKeyFile != "", false},
@@ -211,6 +218,9 @@ func (c *Config) validate() error {
 				return fmt.Errorf("%s: %w", field.key, err)
 			}
 		}
+	}
+	if err := c.validateRole(); err != nil {
+		return err
 	}
 	if err := site.CheckName(c.Site); err != nil {
 		return fmt.Errorf("site: %w", err)

@@ -46,7 +46,7 @@ type replica struct {
 	contradictedHeight uint64
 }
 
-// role gives a replica its blocks.
+// role gives a replica its blocks: a node from the peer network, and an observer from its firm's validators.
 type role interface {
 	api.Backend
 	// runTasks runs until ctx ends or a task fails.
@@ -67,7 +67,7 @@ type role interface {
 	collectProtocol(sink metricSink)
 }
 
-// Run runs a validator until ctx ends, which is no error, or until it fails. If the data directory does
+// Run runs a validator, or an observer, until ctx ends, which is no error, or until it fails. If the data directory does
 // not exist, the validator starts in the empty state.
 func Run(ctx context.Context, config Config, options Options) error {
 	options.setDefaults(&config)
@@ -99,6 +99,9 @@ func Run(ctx context.Context, config Config, options Options) error {
 
 // openRole opens the files and sockets of config, calls use, and closes them.
 func openRole(ctx context.Context, config Config, options Options, use func(*replica, []*api.Listener) error) error {
+	if config.Observer != nil {
+		return openObserver(ctx, config, options, use)
+	}
 	return openNode(ctx, config, options, func(n *node, listeners []*api.Listener) error { return use(&n.replica, listeners) })
 }
 

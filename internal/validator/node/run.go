@@ -161,7 +161,11 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 }
 
 func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error {
-	ctx, err := n.startTasks(parent, api.Config{Signatures: n.pool.GetSignatureCache()}, listeners)
+	observers := &api.ObserverSource{
+		Keys: n.config.ObserverKeys, GetLagBlocks: n.getLagBlocks, GetTime: n.getConsortiumTime,
+		ReadObject: func(kind uint8, key []byte) []byte { return n.fetcher.ReadObject(catchup.Kind(kind), key) },
+	}
+	ctx, err := n.startTasks(parent, api.Config{Signatures: n.pool.GetSignatureCache(), Observers: observers}, listeners)
 	if err != nil {
 		return err
 	}

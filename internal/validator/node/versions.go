@@ -30,14 +30,20 @@ func (n *node) findAnnouncement(current *membership, id protocol.ValidatorID) (r
 	return announcement, err == nil && status.IsReachable
 }
 
-// ReportVersions implements api.Backend.
-func (n *node) ReportVersions() client.Versions {
-	head, current, own := n.ledger.Head(), n.membership.Load(), release.GetAnnouncement()
-	registry := head.Registry
+// reportOwnVersions returns what head and this release determine.
+func (n *replica) reportOwnVersions(head *ledger.Head) client.Versions {
+	registry, own := head.Registry, release.GetAnnouncement()
 	versions := client.Versions{Active: registry.Version, Release: own.Name, LatestVersion: own.LatestVersion, Releases: []client.ReleaseGroup{}}
 	if pending, isPending := registry.Schedule.FindPending(n.parameters.GetEpoch(head.Header.Height + 1)); isPending {
 		versions.Pending = &client.PendingActivation{Activation: pending, FirstHeight: n.parameters.GetFirstHeight(pending.Epoch)}
 	}
+	return versions
+}
+
+// ReportVersions implements api.Backend.
+func (n *node) ReportVersions() client.Versions {
+	head, current := n.ledger.Head(), n.membership.Load()
+	registry, versions := head.Registry, n.reportOwnVersions(head)
 	groupIndexes := make(map[release.Announcement]int)
 	firms := make([]client.UnreadyFirm, len(registry.Firms))
 	for _, validator := range registry.BuildSnapshot().Validators {

@@ -1,0 +1,210 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/api"
+	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/release"
+	"github.com/dovetail-clearing/dovetail/internal/validator/upstream"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// haltTolerance is the time by which an observer may notice a halt before its validator does.
+const haltTolerance = time.Second
+
+var (
+	errNoCurrentValidator = errors.New("it has no recent block, and none of the validators that it observes is current")
+	errOldBlocks          = errors.New("its validators report a recent block, which is old by this host's clock; check the clock, and those validators")
+)
+
+// observer is a replica that follows its firm's validators. It has no validator key, and no peer socket.
+type observer struct {
+	replica
+	*upstream.Forwarder
+	validators *upstream.Validators
+	// wallStartTime is the wall clock at the opening.
+	wallStartTime protocol.Time
+	isGateOpen    atomic.Bool
+	provenHeight  atomic.Uint64
+	networkView   atomic.Pointer[networkView]
+}
+
+// openObserver opens an observer's files and connections, calls use, and closes them.
+func openObserver(ctx context.Context, config Config, options Options, use func(*replica, []*api.Listener) error) error {
+	genesis, err := ReadMemberGenesis(config)
+	if err != nil {
+		return err
+	}
+	upstreamConfig, err := config.Observer.loadUpstreamConfig(genesis.Hash())
+	if err != nil {
+		return err
+	}
+	o := new(observer)
+	o.config, o.options, o.role, upstreamConfig.Logger = config, options, o, options.Logger
+	o.networkView.Store(new(networkView))
+	return o.openReplica(ctx, genesis, func(listeners []*api.Listener) error {
+		head := o.ledger.Head()
+		if firm, keyRole, isRegistered := head.Registry.FindKey(upstreamConfig.PublicKey); isRegistered {
+			return fmt.Errorf("observer.key_file: is the %s key of firm %d; an observer needs a key of its own, from 'dovetail keys generate'", keyRole, firm)
+		}
+		if err := o.checkVersion(head); err != nil {
+			return err
+		}
+		o.wallStartTime = protocol.Time(options.WallClock().UnixMilli())
+		o.validators = upstream.Connect(upstreamConfig)
+		defer o.validators.Close()
+		o.downloader, o.Forwarder = catchup.NewDownloader(o.network, o.validators), upstream.NewForwarder(o.validators, o.ledger)
+		return use(&o.replica, listeners)
+	})
+}
+
+func (o *observer) runTasks(parent context.Context, listeners []*api.Listener) error {
+	ctx, err := o.startTasks(parent, api.Config{}, listeners)
+	if err != nil {
+		return err
+	}
+	if !o.ledger.IsReplayDeferred() {
+		o.tasks.Go(func() error { return o.followValidators(ctx) })
+	}
+	o.tasks.Go(func() error { o.Forwarder.Run(ctx); return nil })
+	o.tasks.Go(func() error { o.runMonitor(ctx); return nil })
+	o.logger.Info("observer started", "release", release.GetName(), "genesis_hash", o.network, "height", o.ledger.Head().Header.Height,
+		"api_address", listeners[0].Addr().String(), "validators", o.config.Observer.Validators)
+	return o.waitForTasks(parent, "observer")
+}
+
+// followValidators applies each block that a validator reports, until ctx ends.
+func (o *observer) followValidators(ctx context.Context) error {
+	for ctx.Err() == nil {
+		changed, height := o.validators.Changed(), o.ledger.Head().Header.Height
+		if !o.isGateOpen.Load() {
+			o.isGateOpen.Store(o.hasPassedFence())
+		}
+		if slices.ContainsFunc(o.validators.ListPreferred(), func(link upstream.Link) bool { return link.Report.Height > height }) {
+			startTime := time.Now()
+			// The validators record each failed download, and the next report causes another attempt.
+			if block, batches, err := o.downloader.FetchBlockWithBatches(ctx, height+1, catchup.PriorityRequired, o.verifyDownloadedBlock); err == nil {
+				o.metrics.observeTask("obtain_batches", startTime)
+				if err := o.applyBlock(ctx, block, batches); err != nil && ctx.Err() == nil {
+					return err
+				}
+				continue
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// applyBlock executes and commits the verified child of the head.
+func (o *observer) applyBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
+	startTime, parent, header := time.Now(), o.ledger.Head(), &block.Header
+	execution, err := o.executeDownloadedBlock(ctx, block, batches, func() (*ledger.Execution, error) {
+		return o.ledger.Execute(nil, header.Timestamp, block.Manifest)
+	})
+	if err != nil {
+		return err
+	}
+	startTime = o.metrics.observeTask("execute", startTime)
+	if err := o.ledger.Commit(block, execution); err != nil {
+		return fmt.Errorf("commit block %d: %w", header.Height, err)
+	}
+	o.metrics.observeTask("commit", startTime)
+	o.logger.Debug("block applied", "height", header.Height, "entries", header.EntryCount, "batches", len(block.Manifest))
+	if head := o.ledger.Head(); head.Registry != parent.Registry {
+		return o.checkVersion(head)
+	}
+	return nil
+}
+
+// hasPassedFence reports whether the head is at least every block that this observer may have shown before its start, with any disk.
+// That holds for a block that was made after the start: its timestamp is then more than the permitted skew past the start, by this
+// host's clock and by a validator's. A halted ledger has no such block. Every validator must then have been asked, because
+// any of them may have supplied the latest one.
+func (o *observer) hasPassedFence() bool {
+	header, links := &o.ledger.Head().Header, o.validators.ListLinks()
+	haltedCount := 0
+	for index := range links {
+		link := &links[index]
+		if link.FirstTime > 0 && header.Timestamp-consensus.MaxClockSkew > max(link.FirstTime, o.wallStartTime) {
+			return true
+		}
+		if link.IsCurrent() && link.Report.Height <= header.Height && link.GetHeadAge() > o.getStallTime() {
+			haltedCount++
+		}
+	}
+	return haltedCount == len(links)
+}
+
+// MayShowHead implements api.Backend.
+func (o *observer) MayShowHead() bool {
+	head := o.ledger.Head()
+	return o.isGateOpen.Load() && head.Registry.Version.IsSupported() && head.Header.Height >= o.initialStoredHeight
+}
+
+// GetFreshness implements api.Backend. Without a recent block, the observer answers only while a current validator explains that:
+// the ledger has halted, or the next block is on its way.
+func (o *observer) GetFreshness() api.Freshness {
+	freshness := o.measureFreshness()
+	if freshness.Err != nil || !freshness.IsStalled {
+		return freshness
+	}
+	freshness.Err = errNoCurrentValidator
+	for _, link := range o.validators.ListPreferred() {
+		if !link.IsCurrent() {
+			continue
+		}
+		if link.GetHeadAge()+haltTolerance > o.getStallTime() || link.Report.Height > o.ledger.Head().Header.Height && link.DescribeProblem() == "" {
+			freshness.Err = nil
+			break
+		}
+		freshness.Err = errOldBlocks
+	}
+	return freshness
+}
+
+// CheckDelivery implements api.Backend.
+func (o *observer) CheckDelivery() error {
+	return cmp.Or(o.GetFreshness().Err, o.Forwarder.CheckDelivery())
+}
+
+func (o *observer) getLagBlocks() uint64 {
+	height := o.ledger.Head().Header.Height
+	target := max(height, o.provenHeight.Load(), o.initialStoredHeight)
+	for _, link := range o.validators.ListPreferred() {
+		target = max(target, link.Report.Height+link.Report.LagBlocks)
+	}
+	return target - height
+}
+
+func (o *observer) getClaimedHeight() uint64 { return o.ledger.Head().Header.Height + o.getLagBlocks() }
+
+// raiseTarget has one caller at a time.
+func (o *observer) raiseTarget(height uint64) {
+	o.provenHeight.Store(max(height, o.provenHeight.Load()))
+}
+
+func (o *observer) getConsortiumTime() time.Time { return o.options.WallClock() }
+
+func (o *observer) releaseLedger() {}
+
+func (o *observer) drawReachablePeers(count int) (indexes []protocol.ValidatorID) {
+	for _, link := range o.validators.ListLinks() {
+		if link.Err == nil && len(indexes) < count {
+			indexes = append(indexes, protocol.ValidatorID(link.Index))
+		}
+	}
+	return indexes
+}

@@ -1,0 +1,285 @@
+// Package upstream connects an observer to its firm's validators. It tracks their state, downloads from them, and passes
+// transactions on. The caller verifies everything that it downloads.
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/api"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// reportTimeout ends the session with a validator that is paused or cut off.
+	reportTimeout = api.ReportInterval + 1500*time.Millisecond
+	// maxReportAge counts from the request, so a response that waited in the socket of a paused observer is not recent.
+	maxReportAge = reportTimeout + api.ReportInterval
+	// minReportSpacing bounds the requests to a validator that catches up or is faulty.
+	minReportSpacing  = 5 * time.Millisecond
+	reconnectInterval = 250 * time.Millisecond
+	// For failurePenalty after a failed request, a validator is used only if no other is current.
+	failurePenalty = 10 * time.Second
+	// maxReportedHeight keeps arithmetic on a report far from overflow.
+	maxReportedHeight = 1<<40 - 1
+)
+
+var (
+	errNoAnswer = errors.New("has not answered yet")
+	errSilent   = fmt.Errorf("has not answered for %v", maxReportAge)
+)
+
+// Config names the validators of an observer.
+type Config struct {
+	// URLs are in the order of preference.
+	URLs       []string
+	HTTPClient *http.Client
+	Network    protocol.Network
+	// PublicKey, unless zero, is that of the TLS client certificate.
+	PublicKey protocol.PublicKey
+	Logger    *slog.Logger
+}
+
+// Link is the latest state of one validator.
+type Link struct {
+	// Index is that in Config.URLs.
+	Index int
+	URL   string
+	// Err is nil while Report is recent.
+	Err    error
+	Report api.Report
+	// FirstTime is Report.Time of the first report that had one, or 0.
+	FirstTime protocol.Time
+	// ReceivedBytes and FailureCount count objects and failed requests.
+	ReceivedBytes, FailureCount uint64
+
+	// session ends when a request for a report fails. The validator may then have lost its pending transactions.
+	session                               context.Context
+	requestTime, receiveTime, failureTime time.Time
+	failure                               error
+}
+
+// IsCurrent reports whether the validator answers, and shows its head.
+func (l *Link) IsCurrent() bool { return l.Err == nil && l.Report.StaleCause == "" }
+
+// GetHeadAge returns the age of the validator's head.
+func (l *Link) GetHeadAge() time.Duration {
+	return time.Duration(l.Report.HeadAgeMillis)*time.Millisecond + time.Since(l.receiveTime)
+}
+
+func (l *Link) canDeliver() bool { return l.IsCurrent() && l.Report.DeliveryCause == "" }
+
+func (l *Link) hasFailedRecently() bool { return time.Since(l.failureTime) < failurePenalty }
+
+// DescribeProblem returns "" for a validator that is current, delivers transactions and has not failed recently.
+func (l *Link) DescribeProblem() string {
+	switch {
+	case l.Err != nil:
+		return l.Err.Error()
+	case l.Report.StaleCause != "":
+		return fmt.Sprintf("is not current: %.300q", l.Report.StaleCause)
+	case l.Report.DeliveryCause != "":
+		return fmt.Sprintf("does not accept transactions: %.300q", l.Report.DeliveryCause)
+	case l.hasFailedRecently():
+		return l.failure.Error()
+	}
+	return ""
+}
+
+// Validators is the links to an observer's validators. It is safe for concurrent use.
+type Validators struct {
+	config    Config
+	endpoints []client.Endpoint
+	// downloadSlots has a semaphore for each catchup.Priority.
+	downloadSlots [2]chan struct{}
+	stop          context.CancelFunc
+	polls         sync.WaitGroup
+
+	mutex   sync.Mutex
+	links   []Link
+	changed chan struct{}
+}
+
+// Connect starts to poll each validator, until Close.
+func Connect(config Config) *Validators {
+	ctx, stop := context.WithCancel(context.Background())
+	v := &Validators{config: config, stop: stop, changed: make(chan struct{})}
+	for priority := range v.downloadSlots {
+		v.downloadSlots[priority] = make(chan struct{}, maxConcurrentDownloads)
+	}
+	for index, address := range config.URLs {
+		v.endpoints = append(v.endpoints, client.Endpoint{URL: address, HTTPClient: config.HTTPClient, Network: config.Network.String()})
+		v.links = append(v.links, Link{Index: index, URL: address, Err: errNoAnswer})
+	}
+	for index := range v.links {
+		v.polls.Go(func() { v.pollValidator(ctx, index) })
+	}
+	return v
+}
+
+// Close ends every request.
+func (v *Validators) Close() {
+	v.stop()
+	v.polls.Wait()
+	v.config.HTTPClient.CloseIdleConnections()
+}
+
+// Changed returns a channel that is closed at the next report.
+func (v *Validators) Changed() <-chan struct{} {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.changed
+}
+
+// ListLinks returns every validator, in the order of Config.URLs.
+func (v *Validators) ListLinks() []Link {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	links := slices.Clone(v.links)
+	for index := range links {
+		if link := &links[index]; link.Err == nil && time.Since(link.requestTime) > maxReportAge {
+			link.Err = errSilent
+		}
+	}
+	return links
+}
+
+// ListPreferred returns the validators that answer. It omits those that failed recently, if another is current.
+func (v *Validators) ListPreferred() []Link {
+	links := v.listAnswering()
+	if slices.ContainsFunc(links, func(link Link) bool { return link.IsCurrent() && !link.hasFailedRecently() }) {
+		links = slices.DeleteFunc(links, func(link Link) bool { return link.hasFailedRecently() })
+	}
+	return links
+}
+
+// listAnswering returns the validators that answer, with those that failed recently last.
+func (v *Validators) listAnswering() []Link {
+	var healthy, failed []Link
+	for _, link := range v.ListLinks() {
+		if link.Err == nil && link.hasFailedRecently() {
+			failed = append(failed, link)
+		} else if link.Err == nil {
+			healthy = append(healthy, link)
+		}
+	}
+	return append(healthy, failed...)
+}
+
+// Get decodes the first answer of a validator to the request for path into a new value.
+func Get[Value any](ctx context.Context, v *Validators, path string) (*Value, error) {
+	links := v.listAnswering()
+	// A validator that is not current describes its own fault rather than the network.
+	for _, link := range slices.Concat(slices.DeleteFunc(slices.Clone(links), func(link Link) bool { return !link.IsCurrent() }), links) {
+		requestContext, cancel := link.newRequestContext(ctx, reportTimeout)
+		value := new(Value)
+		err := v.endpoints[link.Index].Get(requestContext, path, nil, value)
+		if cancel(); err == nil {
+			return value, nil
+		}
+	}
+	return nil, fmt.Errorf("no validator answers %s", path)
+}
+
+// newRequestContext returns a context that also ends with the session.
+func (l *Link) newRequestContext(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(parent, timeout)
+	stop := context.AfterFunc(l.session, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// recordFailure makes the other validators preferred.
+func (v *Validators) recordFailure(index int, err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	link := &v.links[index]
+	if !link.hasFailedRecently() {
+		v.config.Logger.Warn("a request to a validator failed", "url", link.URL, "error", err)
+	}
+	link.FailureCount, link.failure, link.failureTime = link.FailureCount+1, err, time.Now()
+}
+
+func (v *Validators) updateLink(index int, update func(*Link)) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	update(&v.links[index])
+	close(v.changed)
+	v.changed = make(chan struct{})
+}
+
+func (v *Validators) pollValidator(ctx context.Context, index int) {
+	for ctx.Err() == nil {
+		err := v.explainError(v.runSession(ctx, index))
+		v.updateLink(index, func(link *Link) {
+			if (link.Err == nil || link.Err.Error() != err.Error()) && ctx.Err() == nil {
+				v.config.Logger.Warn("cannot follow a validator", "url", link.URL, "error", err)
+			}
+			link.Err = err
+		})
+		select {
+		case <-time.After(reconnectInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// runSession requests reports until that fails.
+func (v *Validators) runSession(parent context.Context, index int) error {
+	session, endSession := context.WithCancel(parent)
+	defer endSession()
+	for height := uint64(0); ; {
+		var report api.Report
+		requestTime := time.Now()
+		ctx, cancel := context.WithTimeout(session, reportTimeout)
+		err := v.endpoints[index].Get(ctx, api.ReportPath, url.Values{"after_height": {strconv.FormatUint(height, 10)}}, &report)
+		if cancel(); err != nil {
+			return err
+		}
+		if max(report.Height, report.LagBlocks) > maxReportedHeight {
+			return fmt.Errorf("it reports height %d and lag_blocks %d, expected at most %d", report.Height, report.LagBlocks, maxReportedHeight)
+		}
+		height = report.Height
+		v.updateLink(index, func(link *Link) {
+			if link.Err != nil {
+				v.config.Logger.Info("following a validator", "url", link.URL, "height", height)
+			}
+			link.Err, link.Report, link.FirstTime = nil, report, cmp.Or(link.FirstTime, report.Time)
+			link.session, link.requestTime, link.receiveTime = session, requestTime, time.Now()
+		})
+		time.Sleep(minReportSpacing - time.Since(requestTime))
+	}
+}
+
+// explainError names the configuration that causes an error of runSession.
+func (v *Validators) explainError(err error) error {
+	switch wire.GetCode(err) {
+	case wire.CodeUnauthenticated, wire.CodeForbidden:
+		if v.config.PublicKey == (protocol.PublicKey{}) {
+			return fmt.Errorf("refuses this observer: %w", err)
+		}
+		return fmt.Errorf("refuses this observer: add %s to its observer_keys", v.config.PublicKey)
+	case wire.CodeUnknownRoute:
+		return errors.New("serves no observers: it is an observer itself, or runs an earlier release")
+	case wire.CodeWrongNetwork:
+		return fmt.Errorf("belongs to another network than genesis_file: %w", err)
+	}
+	// The URL of the request has a height, which would make each error a new one.
+	if requestErr, isRequestError := errors.AsType[*url.Error](err); isRequestError {
+		requestErr.URL = api.ReportPath
+	}
+	return fmt.Errorf("does not answer: %w", err)
+}
