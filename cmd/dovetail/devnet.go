@@ -84,6 +84,7 @@ func newDevnetUpCommand() *cobra.Command {
 	var flags devnetFlags
 	var directory string
 	var hasConnectors bool
+	var observerCount uint8
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster, or resume the one in --dir, until SIGINT or SIGTERM",
@@ -91,7 +92,7 @@ func newDevnetUpCommand() *cobra.Command {
 in the foreground, and stops its validators on SIGINT or SIGTERM. It does not restart a validator
 that ends: devnet.json in --dir has each validator's URL, process ID and command.
 
-With --json it prints one object for each event: started, connectors, ready, exited and stopped.`,
+With --json it prints one object for each event: started, connectors, observers, ready, exited and stopped.`,
 		Example: `  dovetail devnet up --validators 4 --dir devnet
   dovetail status --devnet devnet    # in another terminal`,
 		Args: cobra.NoArgs,
@@ -103,7 +104,7 @@ With --json it prints one object for each event: started, connectors, ready, exi
 			if err != nil {
 				return err
 			}
-			err = superviseCluster(command, network, hasConnectors)
+			err = superviseCluster(command, network, hasConnectors, int(observerCount))
 			network.Stop()
 			if err != nil {
 				return err
@@ -114,6 +115,7 @@ With --json it prints one object for each event: started, connectors, ready, exi
 	flags.addFlags(command, 4, devnetEpochRounds)
 	command.Flags().StringVar(&directory, "dir", "", "`directory` for the genesis file, keys, data and logs")
 	command.Flags().BoolVar(&hasConnectors, "connectors", false, "also start one connector for each firm")
+	command.Flags().Uint8Var(&observerCount, "observers", 0, "also start this `number` of observers; observer i follows the firm of validator i")
 	cli.RequireFlags(command, "dir")
 	return command
 }
@@ -145,8 +147,21 @@ func startConnectors(command *cobra.Command, network *cluster.Cluster) error {
 	})
 }
 
+func startObservers(command *cobra.Command, network *cluster.Cluster, count int) error {
+	if err := network.StartObservers(command.Context(), network.Manifest.Validators[0].Command[0], count); err != nil {
+		return err
+	}
+	return cli.Print(command, map[string]any{"event": "observers", "observers": network.Manifest.Observers}, func(output io.Writer) {
+		rows := []string{"OBSERVER\tPID\tAPI"}
+		for index, process := range network.Manifest.Observers {
+			rows = append(rows, fmt.Sprintf("%d\t%d\t%s", index, process.PID, process.APIURL))
+		}
+		cli.WriteTable(output, rows)
+	})
+}
+
 // superviseCluster reports events until the command's context ends.
-func superviseCluster(command *cobra.Command, network *cluster.Cluster, hasConnectors bool) error {
+func superviseCluster(command *cobra.Command, network *cluster.Cluster, hasConnectors bool, observerCount int) error {
 	ctx := command.Context()
 	if err := printClusterStart(command, network); err != nil {
 		return err
@@ -159,6 +174,9 @@ func superviseCluster(command *cobra.Command, network *cluster.Cluster, hasConne
 			err = nil
 		}
 	}
+	if err == nil && observerCount > 0 {
+		err = startObservers(command, network, observerCount)
+	}
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // A signal is the normal way to stop.
 	} else if err != nil {
@@ -170,7 +188,7 @@ func superviseCluster(command *cobra.Command, network *cluster.Cluster, hasConne
 		height, len(network.Genesis.State.Firms)-1, devnet.AccountsPerFirm-1, devnet.InitialBalance, devnet.Currency, consoleURL); err != nil {
 		return err
 	}
-	processes := slices.Concat(network.Processes, network.Connectors)
+	processes := slices.Concat(network.Processes, network.Connectors, network.Observers)
 	exits := make(chan int, len(processes))
 	for index, process := range processes {
 		go func() {
@@ -184,7 +202,9 @@ func superviseCluster(command *cobra.Command, network *cluster.Cluster, hasConne
 			return nil
 		case index := <-exits:
 			process, kind := processes[index], "Validator"
-			if index >= len(network.Processes) {
+			if firstObserver := len(processes) - len(network.Observers); index >= firstObserver {
+				kind, index = "Observer", index-firstObserver
+			} else if index >= len(network.Processes) {
 				kind, index = "Connector", index-len(network.Processes)
 			}
 			if err := cli.Printf(command, map[string]any{"event": "exited", strings.ToLower(kind): index, "state": process.GetState().String()},

@@ -18,11 +18,13 @@ const ManifestName = "devnet.json"
 type Manifest struct {
 	Genesis    string              `json:"genesis"`
 	Validators []ManifestValidator `json:"validators"`
+	// Observers is empty unless observers were requested and all are ready.
+	Observers []ManifestValidator `json:"observers,omitempty"`
 	// Connectors is indexed by firm. It is empty unless connectors were requested and all serve.
 	Connectors []ManifestConnector `json:"connectors,omitempty"`
 }
 
-// ManifestValidator describes one validator process.
+// ManifestValidator describes one validator or observer process.
 type ManifestValidator struct {
 	APIURL        string `json:"api_url"`
 	PID           int    `json:"pid"`

@@ -30,6 +30,7 @@ type Cluster struct {
 	Manifest   devnet.Manifest
 	Processes  []*Process // by ValidatorID
 	Connectors []*Process // by FirmID
+	Observers  []*Process
 	lock       *os.File
 }
 
@@ -63,22 +64,27 @@ func (c *Cluster) startValidators(executable string, spec devnet.Spec) (err erro
 	}
 	c.Manifest.Genesis = devnet.GetGenesisPath(c.Directory)
 	for _, validator := range c.Genesis.Snapshot.Validators {
-		configPath := getConfigPath(c.Directory, validator.ID)
-		config, err := node.ReadConfig(configPath)
-		if err != nil {
-			return err
-		}
-		command := []string{executable, "node", "run", "--config", configPath}
-		process, err := StartProcess(command, getValidatorPath(c.Directory, validator.ID, "node.log"))
+		process, description, err := startNode(executable, getConfigPath(c.Directory, validator.ID))
 		if err != nil {
 			return fmt.Errorf("start validator %d: %w", validator.ID, err)
 		}
-		c.Processes = append(c.Processes, process)
-		c.Manifest.Validators = append(c.Manifest.Validators, devnet.ManifestValidator{
-			APIURL: "http://" + config.APIAddress, PID: process.PID(), DataDirectory: config.DataDirectory, Command: command,
-		})
+		c.Processes, c.Manifest.Validators = append(c.Processes, process), append(c.Manifest.Validators, description)
 	}
 	return c.Manifest.Write(c.Directory)
+}
+
+// startNode runs a validator or an observer, with its log beside its configuration.
+func startNode(executable, configPath string) (*Process, devnet.ManifestValidator, error) {
+	config, err := node.ReadConfig(configPath)
+	if err != nil {
+		return nil, devnet.ManifestValidator{}, err
+	}
+	command := []string{executable, "node", "run", "--config", configPath}
+	process, err := StartProcess(command, filepath.Join(filepath.Dir(configPath), "node.log"))
+	if err != nil {
+		return nil, devnet.ManifestValidator{}, err
+	}
+	return process, devnet.ManifestValidator{APIURL: "http://" + config.APIAddress, PID: process.PID(), DataDirectory: config.DataDirectory, Command: command}, nil
 }
 
 // WaitUntilReady returns the lowest height of the running validators, once each shows a certified
@@ -126,7 +132,7 @@ func (c *Cluster) checkProcesses() error {
 // Stop ends every process that Start started, and unlocks the directory.
 func (c *Cluster) Stop() {
 	// Connectors stop first, so that their open payments can finish.
-	for _, processes := range [][]*Process{c.Connectors, c.Processes} {
+	for _, processes := range [][]*Process{c.Connectors, c.Observers, c.Processes} {
 		var stops sync.WaitGroup
 		for _, process := range processes {
 			stops.Go(func() { process.Stop(stopGracePeriod) })

@@ -39,8 +39,8 @@ func (c *Cluster) StartConnectors(ctx context.Context, executable string) error 
 		}
 	}
 	for firm := range c.Connectors {
-		if err := c.waitForConnector(ctx, firm); err != nil {
-			return err
+		if err := waitForProcess(ctx, c.Connectors[firm], c.Manifest.Connectors[firm].URL, "/healthz"); err != nil {
+			return fmt.Errorf("the connector of firm %d %w", firm, err)
 		}
 	}
 	return c.Manifest.Write(c.Directory)
@@ -160,15 +160,16 @@ func (c *Cluster) startConnector(executable string, firm protocol.FirmID, freeAd
 	return nil
 }
 
-func (c *Cluster) waitForConnector(ctx context.Context, firm int) error {
-	endpoint := client.Endpoint{URL: c.Manifest.Connectors[firm].URL, HTTPClient: client.NewHTTPClient(nil)}
+// waitForProcess returns once process answers the health check at path.
+func waitForProcess(ctx context.Context, process *Process, url, path string) error {
+	endpoint := client.Endpoint{URL: url, HTTPClient: client.NewHTTPClient(nil)}
 	defer endpoint.HTTPClient.CloseIdleConnections()
-	for process := c.Connectors[firm]; endpoint.Get(ctx, "/healthz", nil, new(client.Health)) != nil; {
+	for endpoint.Get(ctx, path, nil, new(client.Health)) != nil {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-process.Exited:
-			return fmt.Errorf("the connector of firm %d did not start (%s); the end of %s:\n%s", firm, process.GetState(), process.LogPath, process.ReadLogTail(3))
+			return fmt.Errorf("did not start (%s); the end of %s:\n%s", process.GetState(), process.LogPath, process.ReadLogTail(3))
 		case <-time.After(pollInterval):
 		}
 	}

@@ -3,7 +3,7 @@
 /** @typedef {{name: string, subject?: string, remaining: number, capacity: number, low: boolean}} Resource */
 /** @typedef {{network_name: string, genesis_hash: string, height: number, epoch: number, protocol_version: number, round_interval_ms: number, stale_ms?: number}} Status */
 /**
- * @typedef {{validator?: number, state: string, round?: number, period: number, lag_blocks: number, block_age_ms: number, advancing: boolean,
+ * @typedef {{validator?: number, observer?: object, state: string, round?: number, period: number, lag_blocks: number, block_age_ms: number, advancing: boolean,
  *   beacon: {threshold: number, reachable_shares: number}, equivocators?: number[], resources?: Resource[], fork?: object,
  *   causes?: string[], total_stake: number, reachable_stake: number, pending_transfers: number,
  *   unreachable_validators?: number[], pending_changes?: {first_height: number, description: string}[],

@@ -25,7 +25,7 @@ function renderSummary(model) {
   if (diagnosis) {
     tiles.push(...createTiles([
       ['Reachable stake', formatShare(diagnosis.reachable_stake, diagnosis.total_stake)], ['Pending at this validator', diagnosis.pending_transfers],
-      [`Validator ${diagnosis.validator ?? ''}`, diagnosis.state.replace('_', ' ')], ['Blocks behind', diagnosis.lag_blocks],
+      [diagnosis.observer ? 'Observer' : `Validator ${diagnosis.validator ?? ''}`, diagnosis.state.replace('_', ' ')], ['Blocks behind', diagnosis.lag_blocks],
     ], model.diagnosis.isCurrent()));
   }
   renderChildren('summary', tiles);
