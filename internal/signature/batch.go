@@ -18,6 +18,8 @@ type Item struct {
 	Key       protocol.PublicKey
 	Digest    protocol.Hash
 	Signature protocol.Signature
+	// Hint is optional.
+	Hint *Hint
 }
 
 // NewTransactionItem returns the signature of transaction as an Item.
@@ -54,18 +56,14 @@ func VerifyBatch(items []Item) bool {
 	defer termBuffers.Put(buffers)
 	terms, points, coefficients := resize(&buffers.terms, len(items)), resize(&buffers.points, len(items)), resize(&buffers.coefficients, len(items))
 	var (
-		baseCoefficient scalar.Scalar
-		keys            = []*curve.ExpandedEdwardsPoint{expandedBasepoint}
-		keyCoefficients = []*scalar.Scalar{&baseCoefficient}
-		keyIndexes      = make(map[protocol.PublicKey]int, min(len(items), 64))
+		responseSum   productSum
+		keys          = []*curve.ExpandedEdwardsPoint{expandedBasepoint}
+		challengeSums []*productSum // one for each key after the base point
+		keyIndexes    = make(map[protocol.PublicKey]int, min(len(items), 64))
 	)
 	for index := range items {
 		item, term := &items[index], &terms[index]
-		var response scalar.Scalar
-		if _, err := response.SetCanonicalBytes(item.Signature[32:]); err != nil {
-			return false
-		}
-		if _, err := term.point.SetCompressedY((*curve.CompressedEdwardsY)(item.Signature[:32])); err != nil {
+		if !scalar.ScMinimalVartime(item.Signature[32:]) || !decodeCommitment(&term.point, item) {
 			return false
 		}
 		keyIndex, isKnown := keyIndexes[item.Key]
@@ -74,25 +72,30 @@ func VerifyBatch(items []Item) bool {
 			if key == nil {
 				return false
 			}
-			keyIndex, keyIndexes[item.Key] = len(keys), len(keys)
-			keys, keyCoefficients = append(keys, key), append(keyCoefficients, scalar.New())
+			keyIndex, keyIndexes[item.Key] = len(challengeSums), len(challengeSums)
+			keys, challengeSums = append(keys, key), append(challengeSums, new(productSum))
 		}
 
-		// None of these calls can fail: the buffers have the required lengths.
+		// Neither call can fail: the buffers have the required lengths.
 		var z [scalar.ScalarSize]byte
-		_, _ = random.Read(z[:16])
+		_, _ = random.Read(z[:coefficientBytes])
 		_, _ = term.coefficient.SetBits(z[:])
-		var challenge scalar.Scalar
-		hash := hashChallenge(item)
-		_, _ = challenge.SetBytesModOrderWide(hash[:])
+		challenge := hashChallenge(item)
 
 		points[index], coefficients[index] = &term.point, &term.coefficient
-		baseCoefficient.Sub(&baseCoefficient, response.Mul(&response, &term.coefficient))
-		keyCoefficients[keyIndex].Add(keyCoefficients[keyIndex], challenge.Mul(&challenge, &term.coefficient))
+		responseSum.addProduct(&buffers.operands, z[:coefficientBytes], item.Signature[32:])
+		challengeSums[keyIndex].addProduct(&buffers.operands, z[:coefficientBytes], challenge[:])
+	}
+	keyCoefficients := append(make([]*scalar.Scalar, 0, len(keys)), scalar.New().Neg(responseSum.reduceSum()))
+	for _, challengeSum := range challengeSums {
+		keyCoefficients = append(keyCoefficients, challengeSum.reduceSum())
 	}
 	var sum curve.EdwardsPoint
 	return sum.ExpandedMultiscalarMulVartime(keyCoefficients, keys, coefficients, points).IsSmallOrder()
 }
+
+// coefficientBytes is the length of the random z.
+const coefficientBytes = 16
 
 type commitmentTerm struct {
 	point       curve.EdwardsPoint
@@ -104,6 +107,7 @@ type termBuffer struct {
 	terms        []commitmentTerm
 	points       []*curve.EdwardsPoint
 	coefficients []*scalar.Scalar
+	operands     productOperands
 }
 
 var termBuffers = sync.Pool{New: func() any { return new(termBuffer) }}

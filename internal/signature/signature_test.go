@@ -29,6 +29,13 @@ func buildItems(count, keyCount int) []signature.Item {
 func checkAllPaths(t *testing.T, name string, item signature.Item, valid []signature.Item, expected bool) {
 	t.Helper()
 	batch := append(slices.Clone(valid), item)
+	for hintName, hint := range listHints(&item.Signature) {
+		hinted := item
+		hinted.Hint = &hint
+		if actual := signature.VerifyBatch(append(attachHints(valid), hinted)); actual != expected {
+			t.Errorf("%s, with the %s hint: accepted is %t, expected %t", name, hintName, actual, expected)
+		}
+	}
 	for path, actual := range map[string]bool{
 		"alone":            signature.Verify(item.Key, item.Digest, item.Signature),
 		"batch of one":     signature.VerifyBatch([]signature.Item{item}),
@@ -138,11 +145,12 @@ func BenchmarkVerifyBatch(b *testing.B) {
 		for _, method := range []struct {
 			name   string
 			verify func([]signature.Item) bool
-		}{{"merged", signature.VerifyBatch}, {"unmerged", verifyUnmerged}} {
+			items  []signature.Item
+		}{{"hinted", signature.VerifyBatch, attachHints(items)}, {"merged", signature.VerifyBatch, items}, {"unmerged", verifyUnmerged, items}} {
 			b.Run(fmt.Sprintf("%s/%d", method.name, size), func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
-					if !method.verify(items) {
+					if !method.verify(method.items) {
 						b.Fatal("valid batch was rejected")
 					}
 				}

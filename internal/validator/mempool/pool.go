@@ -61,9 +61,10 @@ type Pool struct {
 	goroutines sync.WaitGroup
 	// jobs never blocks, because the core starts no more jobs than its capacity.
 	jobs chan dataplane.Action
-	// gatherTurn holds the arrival time of the latest job, unless a worker is in takeJobs. One gathers at a time,
-	// because idle ones would each take one job.
-	gatherTurn  chan time.Time
+	// gatherTurn is empty while a worker is in waitForJobs. One gathers at a time, because idle ones would each take one job.
+	gatherTurn chan *gathering
+	// gatherEnd tells that worker that a proposal waits for a batch.
+	gatherEnd   chan struct{}
 	identity    atomic.Pointer[Identity]
 	deliveryErr atomic.Pointer[error]
 	registries  atomic.Pointer[recentRegistries]
@@ -102,10 +103,10 @@ func New(config Config) *Pool {
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
 		fetches: make(map[protocol.Hash]context.CancelFunc), inbox: make(chan *dataplane.MessageReceived, maxInboxLength),
-		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState), gatherTurn: make(chan time.Time, 1),
+		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState), gatherTurn: make(chan *gathering, 1), gatherEnd: make(chan struct{}, 1),
 		retryBytes: make(map[ledger.AllowanceKey]int), signatures: signature.NewValidCache(),
 	}
-	p.gatherTurn <- time.Time{}
+	p.gatherTurn <- new(gathering)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.decoder.ParseTransaction = p.parseForwardedTransaction
 	var seed [32]byte

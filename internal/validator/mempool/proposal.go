@@ -83,6 +83,7 @@ func (p *Pool) addWaiter(added *waiter, manifest protocol.Manifest, holders []pr
 		if !added.isMissing[hash] && !p.config.Ledger.HasBatch(hash) {
 			added.isMissing[hash], missingCount = true, missingCount+1
 			p.handleEvent(dataplane.BatchRequired{Hash: hash, Holders: holders})
+			p.endGathering()
 		}
 	}
 	return missingCount

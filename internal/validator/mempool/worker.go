@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
@@ -14,12 +13,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// jobsPerWorker lets a worker with a backlog verify the signatures of several batches in one call, in which each
-// costs less. See journal/validator-cpu.md.
-const jobsPerWorker = 4
-
-func (p *Pool) runJobs(lastJobTime time.Time) {
-	jobs := p.takeJobs(lastJobTime)
+func (p *Pool) runJobs(gathered *gathering) {
+	jobs := p.waitForJobs(gathered)
 	// A worker with a backlog would otherwise keep consensus and the receiver waiting for its time slice.
 	runtime.Gosched()
 	var batches []checkedBatch
@@ -33,33 +28,6 @@ func (p *Pool) runJobs(lastJobTime time.Time) {
 		}
 	}
 	p.verifyBatches(batches)
-}
-
-// gatherTime is the longest wait of a job for others. It applies only while jobs arrive at shorter intervals.
-const gatherTime = 10 * time.Millisecond
-
-// takeJobs waits for one job, and adds those that follow it closely. It returns none after Close.
-func (p *Pool) takeJobs(lastJobTime time.Time) (jobs []dataplane.Action) {
-	defer func() { p.gatherTurn <- lastJobTime }()
-	select {
-	case job := <-p.jobs:
-		jobs = append(jobs, job)
-	case <-p.ctx.Done():
-		return nil
-	}
-	var deadline <-chan time.Time
-	if validation, isValidation := jobs[0].(*dataplane.ValidateBatch); isValidation && !validation.IsRequired && time.Since(lastJobTime) < gatherTime {
-		deadline = time.After(gatherTime)
-	}
-	for lastJobTime = time.Now(); len(jobs) < jobsPerWorker && (deadline != nil || len(p.jobs) > 0); {
-		select {
-		case job := <-p.jobs:
-			jobs, lastJobTime = append(jobs, job), time.Now()
-		case <-deadline:
-			return jobs
-		}
-	}
-	return jobs
 }
 
 func (p *Pool) hasNewTransfer(hash protocol.Hash) bool {
@@ -97,12 +65,12 @@ func (p *Pool) canTakePosition(transaction *protocol.Transaction, isFirstUsed bo
 	return isGroup
 }
 
-// filterTransactions returns the encodings of the transactions that may go into a batch. A batcher answers for
+// filterTransactions returns the transactions that may go into a batch. A batcher answers for
 // every signature in its batch, so it trusts no forwarder.
-func (p *Pool) filterTransactions(transactions []dataplane.QueuedTransaction) (encodings [][]byte, invalidForwarders []protocol.ValidatorID) {
+func (p *Pool) filterTransactions(transactions []dataplane.QueuedTransaction) (bodies []*protocol.Transaction, invalidForwarders []protocol.ValidatorID) {
 	var items []signature.Item
 	var itemIndexes []int
-	encodings = make([][]byte, len(transactions))
+	bodies = make([]*protocol.Transaction, len(transactions))
 	firstKeys := make([]protocol.TransferKey, len(transactions))
 	for index, queued := range transactions {
 		firstKeys[index] = queued.Body.EntryKey(0)
@@ -112,7 +80,7 @@ func (p *Pool) filterTransactions(transactions []dataplane.QueuedTransaction) (e
 		if !p.canTakePosition(queued.Body, isFirstUsed[index]) {
 			continue
 		}
-		encodings[index] = queued.Body.Encoded
+		bodies[index] = queued.Body
 		if !queued.IsVerified {
 			items, itemIndexes = append(items, signature.NewTransactionItem(p.network, queued.Body)), append(itemIndexes, index)
 		}
@@ -122,21 +90,21 @@ func (p *Pool) filterTransactions(transactions []dataplane.QueuedTransaction) (e
 		p.signatures.AddVerified(items)
 	}
 	for _, item := range invalidItems {
-		encodings[itemIndexes[item]] = nil
+		bodies[itemIndexes[item]] = nil
 		invalidForwarders = append(invalidForwarders, transactions[itemIndexes[item]].Forwarder)
 	}
-	return slices.DeleteFunc(encodings, func(encoded []byte) bool { return encoded == nil }), invalidForwarders
+	return slices.DeleteFunc(bodies, func(body *protocol.Transaction) bool { return body == nil }), invalidForwarders
 }
 
 func (p *Pool) buildBatch(job *dataplane.BuildBatch) dataplane.BatchBuilt {
-	encodings, invalidForwarders := p.filterTransactions(job.Transactions)
+	bodies, invalidForwarders := p.filterTransactions(job.Transactions)
 	event := dataplane.BatchBuilt{Job: job, InvalidForwarders: invalidForwarders}
-	if len(encodings) == 0 {
+	if len(bodies) == 0 {
 		return event
 	}
-	batch, codeword, err := p.encodeBatch(job, protocol.EncodeBatchWithRoom(encodings, erasure.MaxPaddingBytes))
+	batch, codeword, err := p.encodeBatch(job, bodies)
 	if err != nil {
-		p.config.Logger.Warn("cannot build a batch", "transaction_count", len(encodings), "error", err)
+		p.config.Logger.Warn("cannot build a batch", "transaction_count", len(bodies), "error", err)
 		event.Err = err
 		return event
 	}
@@ -162,34 +130,31 @@ func listReplacements(queued []dataplane.QueuedTransaction, batch *protocol.Batc
 	return replacements
 }
 
-func (p *Pool) encodeBatch(job *dataplane.BuildBatch, encoded []byte) (*protocol.Batch, *erasure.Codeword, error) {
+func (p *Pool) encodeBatch(job *dataplane.BuildBatch, bodies []*protocol.Transaction) (*protocol.Batch, *erasure.Codeword, error) {
+	payload, encoded := encodePayload(bodies, p.config.Ledger.Head().Registry.Version.Rules().BroadcastsSignatureHints)
 	batch, err := protocol.ParseBatch(p.network, encoded)
 	if err != nil {
 		return nil, nil, err
 	}
 	header := job.Header
-	header.HashPrefix, header.ShardCount = dataplane.GetHashPrefix(batch.Hash), job.Parity.CountShards(len(encoded))
-	codeword, err := erasure.Encode(p.network, header, encoded, signature.NewSigner(p.identity.Load().SigningKey))
+	header.HashPrefix, header.ShardCount = dataplane.GetHashPrefix(batch.Hash), job.Parity.CountShards(len(payload))
+	codeword, err := erasure.Encode(p.network, header, payload, signature.NewSigner(p.identity.Load().SigningKey))
 	if err != nil {
 		return nil, nil, err
 	}
 	return batch, codeword, p.config.Ledger.AddBatch(batch)
 }
 
-func (p *Pool) decodeBatch(job *dataplane.ValidateBatch) (batch *protocol.Batch, err error) {
-	encoded := job.Encoded
-	if job.Codeword != nil {
-		if encoded, err = job.Codeword.(*erasure.Codeword).Decode(); err != nil {
-			return nil, err
-		}
+func (p *Pool) decodeBatch(job *dataplane.ValidateBatch) (*protocol.Batch, hintList, error) {
+	if job.Codeword == nil {
+		batch, err := protocol.ParseBatch(p.network, job.Encoded)
+		return batch, nil, err
 	}
-	if batch, err = protocol.ParseBatch(p.network, encoded); err != nil {
-		return nil, err
+	payload, err := job.Codeword.(*erasure.Codeword).Decode()
+	if err != nil {
+		return nil, nil, err
 	}
-	if prefix := dataplane.GetHashPrefix(batch.Hash); prefix != job.HashPrefix {
-		return nil, fmt.Errorf("its hash starts with %016x, expected %016x", prefix, job.HashPrefix)
-	}
-	return batch, nil
+	return parsePayload(p.network, payload)
 }
 
 // checkedBatch has passed every check except that of its signatures.
@@ -197,6 +162,7 @@ type checkedBatch struct {
 	job       *dataplane.ValidateBatch
 	batch     *protocol.Batch
 	described *dataplane.Batch
+	hints     hintList
 }
 
 // verifyBatches stores those of batches whose signatures are valid, and posts an event for each.
@@ -204,7 +170,7 @@ func (p *Pool) verifyBatches(batches []checkedBatch) {
 	itemLists := make([][]signature.Item, len(batches))
 	for index, checked := range batches {
 		if !p.config.Ledger.HasBatch(checked.batch.Hash) {
-			itemLists[index] = p.listUnverifiedItems(checked.batch, checked.described)
+			itemLists[index] = p.listUnverifiedItems(checked)
 		}
 	}
 	for index, isValid := range signature.VerifyBatches(itemLists) {
@@ -226,18 +192,22 @@ func (p *Pool) verifyBatches(batches []checkedBatch) {
 
 // checkBatch makes the checks that cost less than the signatures.
 func (p *Pool) checkBatch(job *dataplane.ValidateBatch) (checkedBatch, error) {
-	batch, err := p.decodeBatch(job)
+	batch, hints, err := p.decodeBatch(job)
 	if err != nil {
 		return checkedBatch{job: job}, fmt.Errorf("%w: %w", dataplane.ErrInvalidBatch, err)
+	}
+	if prefix := dataplane.GetHashPrefix(batch.Hash); prefix != job.HashPrefix {
+		return checkedBatch{job: job}, fmt.Errorf("%w: its hash starts with %016x, expected %016x", dataplane.ErrInvalidBatch, prefix, job.HashPrefix)
 	}
 	if !job.IsRequired && !p.config.Ledger.HasBatch(batch.Hash) {
 		err = p.checkKeys(job, batch)
 	}
-	return checkedBatch{job: job, batch: batch, described: p.describeBatch(batch)}, err
+	return checkedBatch{job: job, batch: batch, described: p.describeBatch(batch), hints: hints}, err
 }
 
 // listUnverifiedItems omits the transactions whose signatures this validator checked at submission.
-func (p *Pool) listUnverifiedItems(batch *protocol.Batch, described *dataplane.Batch) []signature.Item {
+func (p *Pool) listUnverifiedItems(checked checkedBatch) []signature.Item {
+	batch, described := checked.batch, checked.described
 	submitted := make([]*dataplane.Transaction, len(batch.Transactions))
 	p.mutex.Lock()
 	for index, entryIndex := 0, 0; index < len(submitted); index++ {
@@ -248,7 +218,9 @@ func (p *Pool) listUnverifiedItems(batch *protocol.Batch, described *dataplane.B
 	items := make([]signature.Item, 0, len(batch.Transactions))
 	for index := range batch.Transactions {
 		if transaction := &batch.Transactions[index]; submitted[index] == nil || !bytes.Equal(submitted[index].Body.Encoded, transaction.Encoded) {
-			items = append(items, signature.NewTransactionItem(p.network, transaction))
+			item := signature.NewTransactionItem(p.network, transaction)
+			item.Hint = checked.hints.findHint(index)
+			items = append(items, item)
 		}
 	}
 	return items

@@ -1,0 +1,4 @@
+package signature
+
+// ApplyHint is applyHint.
+var ApplyHint = applyHint
