@@ -12,7 +12,7 @@ func TestMapKeepsBetweenOneAndTwoGenerations(t *testing.T) {
 	const generationLength = 4
 	cache := recent.NewMap[int, int](generationLength)
 	for latestKey := range 5 * generationLength {
-		cache.Put(latestKey, -latestKey)
+		cache.PutAll(1, func(int) (int, int) { return latestKey, -latestKey })
 		for key := range latestKey + 1 {
 			value, exists := cache.Get(key)
 			age := latestKey - key
@@ -34,7 +34,7 @@ func TestMapIsFreedWhileNothingReadsIt(t *testing.T) {
 		expectActive("before the first Get", false)
 		cache.Get(1)
 		expectActive("after Get", true)
-		cache.Put(1, 1)
+		cache.PutAll(1, func(int) (int, int) { return 1, 1 })
 		time.Sleep(recent.IdleTimeout)
 		expectActive("at IdleTimeout", true)
 		time.Sleep(time.Second)
@@ -43,4 +43,15 @@ func TestMapIsFreedWhileNothingReadsIt(t *testing.T) {
 			t.Error("key 1 exists after IdleTimeout, expected no entry")
 		}
 	})
+}
+
+func TestPutAllKeepsTheLatestGenerationOfALongList(t *testing.T) {
+	const generationLength, count = 100, 333
+	cache := recent.NewMap[int, int](generationLength)
+	cache.PutAll(count, func(index int) (int, int) { return index, -index })
+	for key := count - generationLength; key <= count; key++ {
+		if value, exists := cache.Get(key); exists != (key < count) || exists && value != -key {
+			t.Errorf("Get(%d) is %d, %t", key, value, exists)
+		}
+	}
 }

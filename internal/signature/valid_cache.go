@@ -7,7 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// validCacheLength is 10 s of 20,000 signatures a second. Two generations of it take 17 MB.
+// validCacheLength is 10 s of 20,000 signatures a second. Two generations of it take 24 MB.
 const validCacheLength = 200_000
 
 // ValidCache holds the hashes of the latest items that passed verification. It records nothing about a key's
@@ -31,9 +31,7 @@ func (c *ValidCache) AddVerified(items []Item) {
 	if !c.hashes.IsActive() {
 		return
 	}
-	for _, item := range items {
-		c.hashes.Put(hashItem(item), struct{}{})
-	}
+	c.hashes.PutAll(len(items), func(index int) (protocol.Hash, struct{}) { return hashItem(items[index]), struct{}{} })
 }
 
 // Contains reports whether item is known to be valid.

@@ -23,10 +23,10 @@ type cachedOutcome struct {
 }
 
 func cacheOutcomes(cache *outcomeCache, outcomes []ledger.Outcome) {
-	for index := range outcomes {
+	cache.PutAll(len(outcomes), func(index int) (protocol.TransferKey, cachedOutcome) {
 		outcome := &outcomes[index]
-		cache.Put(outcome.Key, cachedOutcome{outcome.ContentHash, outcome.Position, outcome.Result})
-	}
+		return outcome.Key, cachedOutcome{outcome.ContentHash, outcome.Position, outcome.Result}
+	})
 }
 
 // findCachedOutcome misses for a key that the caller may not read, so that the time of its lookup does not depend on the cache.

@@ -55,6 +55,7 @@ func (v *View) AddBlock(row BlockRow, batchAddresses []store.Address, executed *
 		next.ByteCount += uint64(len(batch.Encoded))
 	}
 	if len(added.keys.Entries) > 0 || len(added.balances.Entries) > 0 || executed.StateChanges.CountRows() > 0 {
+		attachFilter(added, next.layers)
 		next.layers = slices.Concat([]*layer{added}, next.layers)
 		next.overlay = slices.Concat(execution.Overlay{{Keys: &added.keys, Balances: &added.balances, State: executed.StateChanges}}, next.overlay)
 	}

@@ -15,6 +15,7 @@ type layer struct {
 	keys             execution.KeyTable // to the distance from firstRow
 	balances         execution.BalanceTable
 	postings         Postings
+	filter           *layerFilter // nil for a large layer
 }
 
 // View is the index after the block at Height. It is immutable. A lookup of an ID, balance or state row may show a later block, unless
@@ -45,14 +46,14 @@ func (v *View) listUnflushedLayers() []*layer {
 // FindRows returns the row number of each of keys, or idindex.NoRow. hashes are those of Hasher.HashTransferKey.
 func (v *View) FindRows(keys []protocol.TransferKey, hashes []uint64) ([]uint64, error) {
 	rows := slices.Repeat([]uint64{idindex.NoRow}, len(keys))
-	for _, source := range v.listUnflushedLayers() {
-		source.keys.WarmSlots(hashes)
-		for index, hash := range hashes {
-			if distance, exists := source.keys.FindValue(hash, keys[index]); exists {
+	searchLayers(v.listUnflushedLayers(), hashes, func(index int) bool { return rows[index] != idindex.NoRow }, func(source *layer, searched lookups) {
+		source.keys.WarmSlots(searched.hashes)
+		for _, index := range searched.indexes {
+			if distance, exists := source.keys.FindValue(hashes[index], keys[index]); exists {
 				rows[index] = source.firstRow + distance
 			}
 		}
-	}
+	})
 	return rows, v.index.checkError(v.index.ids.FindRows(keys, hashes, rows))
 }
 
@@ -64,29 +65,12 @@ func (v *View) FindRow(key protocol.TransferKey) (rowNumber uint64, exists bool,
 
 // fillBalances sets each of balances that does not exist yet. hashes are those of Hasher.HashAccount.
 func (v *View) fillBalances(accounts []protocol.AccountID, hashes []uint64, balances []execution.StoredBalance) error {
-	// A busy account is in one of the newest layers, so the older ones are searched only for the others.
-	var indexBuffer [64]int
-	var hashBuffer [len(indexBuffer)]uint64
-	missingIndexes, missingHashes := slices.Grow(indexBuffer[:0], len(hashes)), slices.Grow(hashBuffer[:0], len(hashes))
-	for index, hash := range hashes {
-		if !balances[index].Exists {
-			missingIndexes, missingHashes = append(missingIndexes, index), append(missingHashes, hash)
+	searchLayers(v.listUnflushedLayers(), hashes, func(index int) bool { return balances[index].Exists }, func(source *layer, searched lookups) {
+		source.balances.WarmSlots(searched.hashes)
+		for _, index := range searched.indexes {
+			balances[index].Amount, balances[index].Exists = source.balances.FindValue(hashes[index], accounts[index])
 		}
-	}
-	for _, source := range v.listUnflushedLayers() {
-		if len(missingIndexes) == 0 {
-			return nil
-		}
-		source.balances.WarmSlots(missingHashes)
-		searched := missingIndexes
-		missingIndexes, missingHashes = missingIndexes[:0], missingHashes[:0]
-		for _, index := range searched {
-			balance := &balances[index]
-			if balance.Amount, balance.Exists = source.balances.FindValue(hashes[index], accounts[index]); !balance.Exists {
-				missingIndexes, missingHashes = append(missingIndexes, index), append(missingHashes, hashes[index])
-			}
-		}
-	}
+	})
 	v.index.balanceCache.fillBalances(hashes, balances)
 	for index, hash := range hashes {
 		if !balances[index].Exists {
