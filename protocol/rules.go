@@ -54,6 +54,8 @@ type Rules struct {
 	CommitsRoundInterval bool
 	// HalvesFirstCommittee gives step 0 of period 0 half the seats and half the threshold of the other committees.
 	HalvesFirstCommittee bool
+	// BroadcastsSignatureHints lets a validator broadcast a batch with hints for its signatures, which earlier releases cannot parse.
+	BroadcastsSignatureHints bool
 }
 
 // HasAllowances reports whether execution charges firms' allowances.
@@ -143,12 +145,13 @@ var rulesByVersion = []Rules{
 		CommitsState:                  true,
 		PrunesBatches:                 true,
 		CommitsHistory:                true,
-		DefaultAllowance:              Allowance{TransfersPerSecond: 8000, Burst: 10_000_000},
+		DefaultAllowance:              Allowance{TransfersPerSecond: 20_000, Burst: 10_000_000}, // half of 20,000 transfers/s, at a cost of 2 each
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 		StoresRefillAtChange:          true,
 		PreparesEarly:                 true,
 		CommitsRoundInterval:          true,
 		HalvesFirstCommittee:          true,
 		CommitsStateTable:             true,
+		BroadcastsSignatureHints:      true,
 	},
 }

@@ -31,7 +31,7 @@ func TestDefaultsLetOneFirmSendThePeakAndTheCapacityScenarios(t *testing.T) {
 	// A payment of the connector has its ISO 20022 message as the reference.
 	transfer := f.NewTransfer(ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0), 1)
 	transfer.Reference = make([]byte, 2500)
-	const peakRate = 4000
+	const peakRate = 10_000 // half of the network's
 	if rate := int(rules.DefaultAllowance.TransfersPerSecond) / f.BuildPayment(transfer).ComputeAllowanceCost(1); rate < peakRate {
 		t.Errorf("a firm that has spent its burst can send %d payments a second, expected %d", rate, peakRate)
 	}
