@@ -431,26 +431,28 @@ func TestMissingAndDamagedObjectsAreReplacedFromPeers(t *testing.T) {
 
 func TestRemovedArchiveIsRestoredLocallyAndThenMovedToANewOne(t *testing.T) {
 	t.Parallel()
-	h := newLongHistory(t)
-	expected, f := describeHistory(t, h.fixture), h.openCopy()
-	f.useStore(openTestStore(t, memfs.New(), "a"))
-	require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
-	f.reopen()
-	if _, err := f.GetBlock(1); !errors.Is(err, ErrHistoryUnavailable) {
-		t.Fatalf("error is %v, expected ErrHistoryUnavailable", err)
-	}
-	peers := &ledgerPeers{peer: h.Ledger}
-	if require.NoError(t, f.runHistorySteps(peers)); uint64(peers.fetchCount.Load()) > f.floor.getHeight() {
-		t.Errorf("%d blocks were fetched, expected each of %d at most once", peers.fetchCount.Load(), f.floor.getHeight())
-	}
-	requireHistory(t, f, expected, "without an archive")
-	f.reopen()
-	f.useStore(openTestStore(t, memfs.New(), "b"))
-	require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
-	requireHistory(t, f, expected, "with a new archive")
-	if files := f.disk.ListFiles(testDirectory + "/" + historyName); len(files) > 0 {
-		t.Errorf("the data directory still has %v", files)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		h := newLongHistory(t)
+		expected, f := describeHistory(t, h.fixture), h.openCopy()
+		f.useStore(openTestStore(t, memfs.New(), "a"))
+		require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+		f.reopen()
+		if _, err := f.GetBlock(1); !errors.Is(err, ErrHistoryUnavailable) {
+			t.Fatalf("error is %v, expected ErrHistoryUnavailable", err)
+		}
+		peers := &ledgerPeers{peer: h.Ledger}
+		if require.NoError(t, f.runHistorySteps(peers)); uint64(peers.fetchCount.Load()) > f.floor.getHeight() {
+			t.Errorf("%d blocks were fetched, expected each of %d at most once", peers.fetchCount.Load(), f.floor.getHeight())
+		}
+		requireHistory(t, f, expected, "without an archive")
+		f.reopen()
+		f.useStore(openTestStore(t, memfs.New(), "b"))
+		require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
+		requireHistory(t, f, expected, "with a new archive")
+		if files := f.disk.ListFiles(testDirectory + "/" + historyName); len(files) > 0 {
+			t.Errorf("the data directory still has %v", files)
+		}
+	})
 }
 
 func TestHungArchiveDelaysNoCommitAndFailsReadsInTime(t *testing.T) {
