@@ -11,7 +11,7 @@ import (
 
 // getControlledAccount returns the account that a token needs in order to cause or see transfer.
 func getControlledAccount(transfer *protocol.Transfer) protocol.AccountID {
-	if transfer.Kind == protocol.TransferFunding {
+	if transfer.Kind == protocol.TransferFunding || transfer.Kind.IsAnswer() {
 		return transfer.Credit
 	}
 	if leg := decodeExpiredLeg(transfer); leg != nil {
@@ -74,10 +74,20 @@ func (t *token) checkOriginal(original *protocol.Transfer) *client.Problem {
 	return newProblem(client.CodeForbidden, "token %s lacks the account that received the original", t.name)
 }
 
+// checkReservation takes a reservation to this firm. Its error does not name the account, which the caller did not state.
+func (t *token) checkReservation(needed rights, reservation *protocol.Transfer) *client.Problem {
+	if problem := t.checkRight(needed); problem != nil || t.hasAccount(reservation.Credit) {
+		return problem
+	}
+	return newProblem(client.CodeForbidden, "token %s lacks the account that the reservation credits", t.name)
+}
+
 // checkInstruction applies every rule of the token but its daily limits.
 func (t *token) checkInstruction(in *instruction) *client.Problem {
 	transfer, needed := &in.transfer, rightPay
 	switch {
+	case transfer.Kind.IsAnswer(): // It spends none of the firm's money.
+		return t.checkReservation(rightAnswer, transfer)
 	case in.original != nil:
 		needed = rightReturn
 	case transfer.Kind.NeedsAgent():

@@ -13,13 +13,15 @@ const (
 	// GCPercent makes collections rare while there is room under MemoryLimit.
 	GCPercent = 150
 	// budgetBytes bounds the live memory of all connections, requests and open payments. The rest of MemoryLimit is
-	// for the routing table and the garbage collector.
+	// for the routing table, the caches and the garbage collector.
 	budgetBytes = 640 << 20
+	// pendingWindowBytes holds about 7 s of the pending feed at 2,000 instant payments/s.
+	pendingWindowBytes = 32 << 20
 
-	// Reservations above largeReservationBytes take at most largePercent together, so that single payments still pass.
-	largeReservationBytes = 256 << 10
-	largePercent          = 70
-	// Each kind of reservation is refused above its percentage of the budget. So a connector that is full of open
+	// Allocations above largeAllocationBytes take at most largePercent together, so that single payments still pass.
+	largeAllocationBytes = 256 << 10
+	largePercent         = 70
+	// Each kind of allocation is refused above its percentage of the budget. So a connector that is full of open
 	// payments still answers their retries, and one that is full of requests still sends its refusals.
 	paymentPercent    = 94
 	requestPercent    = 97
@@ -63,10 +65,10 @@ type memoryBudget struct {
 	anonymous   anonymousConnections
 }
 
-// reservation is a part of a memoryBudget.
-type reservation struct {
+// allocation is a part of a memoryBudget.
+type allocation struct {
 	budget *memoryBudget
-	// percent is the use of the budget above which the reservation cannot grow.
+	// percent is the use of the budget above which the allocation cannot grow.
 	percent   int
 	byteCount int
 }
@@ -78,14 +80,14 @@ func (b *memoryBudget) getUsedBytes() int {
 }
 
 func getLargeBytes(byteCount int) int {
-	if byteCount > largeReservationBytes {
+	if byteCount > largeAllocationBytes {
 		return byteCount
 	}
 	return 0
 }
 
 // resize never fails for a smaller byteCount.
-func (r *reservation) resize(byteCount int) error {
+func (r *allocation) resize(byteCount int) error {
 	b := r.budget
 	b.mutex.Lock()
 	addedBytes, largeBytes := byteCount-r.byteCount, b.largeBytes+getLargeBytes(byteCount)-getLargeBytes(r.byteCount)
@@ -100,6 +102,6 @@ func (r *reservation) resize(byteCount int) error {
 	return nil
 }
 
-func (r *reservation) grow(byteCount int) error { return r.resize(r.byteCount + byteCount) }
+func (r *allocation) grow(byteCount int) error { return r.resize(r.byteCount + byteCount) }
 
-func (r *reservation) release() { _ = r.resize(0) }
+func (r *allocation) release() { _ = r.resize(0) }

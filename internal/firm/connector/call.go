@@ -44,7 +44,7 @@ type call struct {
 	parameterErr error
 	// resubmission is the parameter of that name, or 0.
 	resubmission int
-	memory       reservation
+	memory       allocation
 	// baseBytes is the part of memory that the request takes without its body.
 	baseBytes int
 }

@@ -103,7 +103,7 @@ func TestUnreadResponsesOfOneHostEvictOnlyItsOwnConnections(t *testing.T) {
 			t.Fatalf("a connection holds %d bytes and all %d, and the other host's is closed: %t", heldBytes, budget.getUsedBytes(), caller.isClosed)
 		}
 	}
-	require.NoError(t, (&reservation{budget: budget, percent: requestPercent}).resize(budget.limit/2))
+	require.NoError(t, (&allocation{budget: budget, percent: requestPercent}).resize(budget.limit/2))
 }
 
 func TestConnectionsStayWithinTheirDescriptors(t *testing.T) {

@@ -103,7 +103,7 @@ func decodeContent(plaintext []byte) (*content, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(message.Transactions) != 1 || message.Kind == iso20022.KindStatusRequest {
+	if len(message.Transactions) != 1 || !message.Kind.IsPayment() {
 		return nil, fmt.Errorf("the message is a %s of %d transactions, expected one payment", message.Kind, len(message.Transactions))
 	}
 	decoded.transaction = message.Transactions[0]
@@ -132,8 +132,11 @@ func (k *keyring) readContent(ctx context.Context, transfer *protocol.Transfer) 
 type fingerprint = [sha256.Size]byte
 
 // computeFingerprint omits the accounts of a message, so that a retry is recognized after a change of the routing table.
+// It omits the reason of a void.
 func computeFingerprint(transfer protocol.Transfer, payload *content) fingerprint {
-	if payload.transaction != nil {
+	if transfer.Kind.IsAnswer() {
+		payload = new(content)
+	} else if payload.transaction != nil {
 		return payload.transaction.ComputeDigest()
 	}
 	transfer.Reference = nil

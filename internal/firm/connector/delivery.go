@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -34,7 +35,15 @@ func (c *Connector) readMovement(ctx context.Context, source *client.Movement, o
 	if transfer == nil {
 		return read, nil
 	}
-	payload, err := c.keyring.readContent(ctx, transfer)
+	sealed, err := c.readSealedTransfer(ctx, transfer)
+	if err != nil {
+		outage.Store(true)
+		return nil, err
+	} else if sealed != transfer {
+		transfer, read.Movement = pending.MergeSettlement(sealed, transfer), new(*source)
+		read.Transfer = transfer
+	}
+	payload, err := c.keyring.readContent(ctx, sealed)
 	if err == nil && payload.transaction != nil {
 		err = c.checkDeliveredMessage(ctx, transfer, payload, outage)
 	}

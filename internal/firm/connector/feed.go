@@ -9,6 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -87,6 +88,18 @@ const maxScanTime = 5 * time.Second
 
 func (c *Connector) selectMovements(ctx context.Context, call *call, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
 	page, outage := &feedPage{Checkpoint: source.Checkpoint}, new(lookupOutage)
+	var startKeys []protocol.TransferKey
+	for index := range source.Movements {
+		if next := &source.Movements[index]; len(startKeys) < limit && next.Transfer != nil && pending.SettlesStart(next.Transfer) && isSelected(next) {
+			startKeys = append(startKeys, next.Transfer.GetPaymentKey())
+		}
+	}
+	if len(startKeys) > 1 {
+		// This only fills the cache concurrently, and must leave time for the page.
+		prefetchContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
+		_, _ = c.payer.tracker.ReadStarts(prefetchContext, startKeys)
+		cancel()
+	}
 	for index := range source.Movements {
 		if !call.token.hasAccount(source.Movements[index].Account) || !isSelected(&source.Movements[index]) {
 			continue

@@ -94,9 +94,12 @@ func (f *fixture) newClient(firm protocol.FirmID) *client.Client {
 }
 
 func (f *fixture) publishKey(firm protocol.FirmID, path string) {
+	f.administer(firm, protocol.Action{Type: protocol.ActionSetEncryptionKey, EncryptionKey: keys.GetEncryptionPublicKey(require.Value(keys.CreateEncryptionKey(path)))})
+}
+
+func (f *fixture) administer(firm protocol.FirmID, action protocol.Action) {
 	config := f.buildClientConfig(firm, int(firm))
 	config.Signer = f.Secrets.Firms[firm].Administration
-	action := protocol.Action{Type: protocol.ActionSetEncryptionKey, EncryptionKey: keys.GetEncryptionPublicKey(require.Value(keys.CreateEncryptionKey(path)))}
 	require.Value(require.Value(client.New(config)).SendOperation(f.Context(), protocol.Operation{
 		ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: codec.Encode(&protocol.Administration{Actions: []protocol.Action{action}}),
 	}))

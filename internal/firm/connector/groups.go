@@ -159,7 +159,7 @@ func (c *Connector) postGroup(call *call) error {
 		return err
 	}
 	// Like a payment, the group outlives its request.
-	memory := &reservation{budget: &c.budget, percent: paymentPercent}
+	memory := &allocation{budget: &c.budget, percent: paymentPercent}
 	if err := memory.resize(ownTransactionBytes + len(admitted.Legs)*openPaymentBytes); err != nil {
 		c.finishGroup(admitted, slices.Repeat([]outcome{newUnsentFailure(client.CodeOverloaded, "%v", err)}, len(admitted.Legs)))
 		return err

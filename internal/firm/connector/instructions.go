@@ -29,22 +29,14 @@ type instruction struct {
 	original *original
 	// deadline, unless zero, is the last ledger time at which the payment may settle.
 	deadline protocol.Time
+	// statedDeadline, unless zero, is that of a pending transfer that a JSON request states.
+	statedDeadline protocol.Time
 	// markerID is set for a resubmission.
 	markerID protocol.TransferID
 	// payment is set once the instruction has an outcome or an attempt.
 	payment *payment
 	// hasOpenedPayment is set if payment is a new attempt, and not that of an earlier request.
 	hasOpenedPayment bool
-}
-
-// payInstructions returns an outcome for each instruction,
-// after at most wait once all have started. After an error, it has started none.
-func (c *Connector) payInstructions(call *call, instructions []*instruction, wait time.Duration) ([]outcome, error) {
-	payments, err := c.startInstructions(call, instructions)
-	if err != nil {
-		return nil, err
-	}
-	return call.waitForOutcomes(payments, wait), nil
 }
 
 // startInstructions returns a payment for each instruction, or starts none.
@@ -160,6 +152,9 @@ func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *inst
 		return nil
 	}
 	in.denial = cmp.Or(in.denial, call.token.checkInstruction(in))
+	if in.denial == nil && in.statedDeadline != 0 {
+		in.refusal, in.denial = c.checkStatedDeadline(ctx, in.statedDeadline)
+	}
 	if in.denial == nil && in.refusal == nil {
 		in.refusal = c.sealInstruction(ctx, in)
 	}

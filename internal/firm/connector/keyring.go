@@ -48,6 +48,8 @@ type keyring struct {
 	refreshTime    time.Time
 	registryHeight uint64
 	isSuspended    bool // of the connector's firm
+	// isInstantPayee is set for the firms that answer instant payments.
+	isInstantPayee map[protocol.FirmID]bool
 	sealersByPayee map[protocol.FirmID]*envelope.Sealer
 	// sealersTime is when sealersByPayee was last empty.
 	sealersTime time.Time
@@ -93,10 +95,10 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 	}
 	publishedKeys := make(map[protocol.FirmID]protocol.PublicKey)
 	var firms []protocol.FirmID
-	isSuspended := false
+	isSuspended, isInstantPayee := false, make(map[protocol.FirmID]bool)
 	for _, firm := range registry.Firms {
 		isSuspended = isSuspended || firm.ID == k.config.Client.Firm && firm.IsSuspended
-		firms = append(firms, firm.ID)
+		firms, isInstantPayee[firm.ID] = append(firms, firm.ID), firm.AnswersInstantPayments
 		if firm.EncryptionKey != (protocol.PublicKey{}) {
 			publishedKeys[firm.ID] = firm.EncryptionKey
 		}
@@ -105,7 +107,7 @@ func (k *keyring) loadPublishedKeys(ctx context.Context) error {
 	defer k.mutex.Unlock()
 	k.expireSealers(startTime, !maps.Equal(k.publishedKeys, publishedKeys))
 	k.publishedKeys, k.firms, k.refreshTime, k.registryHeight = publishedKeys, firms, startTime, registry.Height
-	k.confirmationTime, k.isReplaced, k.isSuspended = startTime, nil, isSuspended
+	k.confirmationTime, k.isReplaced, k.isSuspended, k.isInstantPayee = startTime, nil, isSuspended, isInstantPayee
 	return nil
 }
 
@@ -176,12 +178,32 @@ func (k *keyring) listFirms(ctx context.Context) ([]protocol.FirmID, error) {
 	return slices.Clone(k.firms), err
 }
 
+// answersInstantPayments reports what payee has announced in a registry that is at most maxKeyAge old, or else in the last one that was read.
+func (k *keyring) answersInstantPayments(ctx context.Context, payee protocol.FirmID) (isAnswering bool, err error) {
+	k.mutex.Lock()
+	isOld := time.Since(k.confirmationTime) > maxKeyAge
+	k.mutex.Unlock()
+	if isOld {
+		err = k.refresh(ctx)
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.isInstantPayee == nil {
+		return false, err
+	}
+	return k.isInstantPayee[payee], nil
+}
+
 // sealReference returns the reference of transfer that carries plaintext.
 func (k *keyring) sealReference(ctx context.Context, transfer protocol.Transfer, plaintext []byte) ([]byte, error) {
-	sealer, err := k.loadSealer(transfer.Credit.Firm())
+	counterparty := transfer.Credit.Firm()
+	if transfer.Kind.IsAnswer() {
+		counterparty = transfer.Debit.Firm()
+	}
+	sealer, err := k.loadSealer(counterparty)
 	if err != nil {
 		refreshErr := k.refresh(ctx)
-		if sealer, err = k.loadSealer(transfer.Credit.Firm()); err != nil && refreshErr != nil {
+		if sealer, err = k.loadSealer(counterparty); err != nil && refreshErr != nil {
 			return nil, fmt.Errorf("%s; %w", err.Error(), refreshErr) // Without a current registry, the cause is no missing key.
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -64,6 +65,9 @@ func (c *Connector) findPaymentByKey(call *call, key string) (found *ledgerPayme
 		return cmp.Or(latest, found), false, nil
 	}
 	if found.record != nil {
+		if err := c.applyEnding(ctx, found); err != nil {
+			return nil, false, convertLedgerError(err)
+		}
 		return found, false, nil
 	}
 	switch matches, err := c.findMessages(ctx, call.token, key); {
@@ -78,8 +82,17 @@ func (c *Connector) findPaymentByKey(call *call, key string) (found *ledgerPayme
 }
 
 func (c *Connector) getPayment(call *call) error {
-	key := call.request.PathValue("key")
+	key, waitEnd := call.request.PathValue("key"), time.Now().Add(call.parseWait(0))
+	if call.parameterErr != nil {
+		return call.parameterErr
+	}
 	found, isOtherKey, err := c.findPaymentByKey(call, key)
+	for found != nil && c.waitForChange(call, found, waitEnd) {
+		if err := call.confirmToken(); err != nil {
+			return err
+		}
+		found, isOtherKey, err = c.findPaymentByKey(call, key)
+	}
 	if found != nil && found.mayBeResubmitted() {
 		if err := c.confirmRejections(call.request.Context()); err != nil {
 			return err

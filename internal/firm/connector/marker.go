@@ -18,50 +18,12 @@ const (
 	minMarkerTimeout = 10 * time.Second
 	// markerTimeoutMargin is the time that late blocks may add to two round intervals.
 	markerTimeoutMargin = 6 * time.Second
-	// markerTimeoutLifetime is the age at which the round interval is read again, because governance can change it.
-	markerTimeoutLifetime = 10 * time.Second
-	maxRenewalWait        = 200 * time.Millisecond
 )
 
-// markerTimeoutCache lets the connector read the round interval once in markerTimeoutLifetime.
-type markerTimeoutCache struct {
-	reads singleflight.Group
-	// entry is nil until a read has succeeded.
-	entry atomic.Pointer[markerTimeoutEntry]
-}
-
-type markerTimeoutEntry struct {
-	timeout time.Duration
-	expiry  time.Time
-}
-
-// readMarkerTimeout returns the timeout for two consecutive markers at the network's round interval. It returns an
-// expired value if the renewal fails or takes over maxRenewalWait, so a frozen validator delays no marker for long.
+// readMarkerTimeout returns the timeout for two consecutive markers at the network's round interval.
 func (p *payer) readMarkerTimeout() (time.Duration, error) {
-	cache := &p.markerTimeout
-	if entry := cache.entry.Load(); entry != nil {
-		if time.Now().After(entry.expiry) {
-			select {
-			case <-cache.reads.DoChan("", p.renewMarkerTimeout):
-			case <-time.After(maxRenewalWait):
-			}
-		}
-		return cache.entry.Load().timeout, nil
-	}
-	if _, err, _ := cache.reads.Do("", p.renewMarkerTimeout); err != nil {
-		return 0, fmt.Errorf("read round_interval_ms: %w", err)
-	}
-	return cache.entry.Load().timeout, nil
-}
-
-func (p *payer) renewMarkerTimeout() (any, error) {
-	ctx, cancel := context.WithTimeout(p.lifetime, minMarkerTimeout)
-	defer cancel()
-	interval, err := p.ledger.GetRoundInterval(ctx)
-	if err == nil {
-		p.markerTimeout.entry.Store(&markerTimeoutEntry{timeout: max(minMarkerTimeout, 2*interval+markerTimeoutMargin), expiry: time.Now().Add(markerTimeoutLifetime)})
-	}
-	return nil, err
+	interval, err := p.readRoundInterval()
+	return max(minMarkerTimeout, 2*interval+markerTimeoutMargin), err
 }
 
 // NewMarkerTransfer returns a transfer without its ID that takes a position, and can move no money: it is between the

@@ -112,7 +112,10 @@ func (c *Connector) completeInstruction(ctx context.Context, caller *token, in *
 	if transaction.Kind() == iso20022.KindReturn {
 		return c.identifyOriginal(ctx, caller, in, transaction)
 	}
-	return c.resolveAccounts(in, transaction)
+	if reason = c.resolveAccounts(in, transaction); reason != nil || !transaction.IsInstant() {
+		return reason
+	}
+	return c.reserveInstantPayment(ctx, in)
 }
 
 // applyPeriod sets the deadline of in, or returns why it cannot be signed now.

@@ -90,7 +90,7 @@ func (c *Connector) findOriginal(ctx context.Context, caller *token, transaction
 	case errors.Is(err, errAmbiguous) || len(candidates) > 1:
 		return nil, iso20022.NewTemporaryReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or OrgnlClrSysRef, and InstdAgt", errAmbiguous)
 	case err != nil:
-		reason := iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "look up the original: %v", err)
+		reason := newOutageReason("look up the original: %v", err)
 		reason.IsOutage = !errors.Is(err, errUnreadableSubject)
 		return nil, reason
 	// Only a unique reference shows that the routing table has changed, and not that another firm has the same TxId.

@@ -87,7 +87,7 @@ func (c *Connector) applyIncomingPayments(ctx context.Context, caller *token, re
 	}
 	switch {
 	case incoming != nil:
-		applyOutcome(status, convertRecord(incoming.record))
+		applyOutcome(status, incoming.getOutcome())
 	case errors.Is(err, errAmbiguous) && own == answerFinalIfUnique:
 		*status = request.NewStatus()
 		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "a payment of this firm and a received one have these references; give OrgnlGrpInf, DbtrAgt or ClrSysRef")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/instant"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -24,6 +25,7 @@ var reasonsByCause = map[string]iso20022.ReasonCode{
 	protocol.ResultFirmSuspended.String():         iso20022.ReasonBlockedAccount,
 	protocol.ResultUnknownOriginal.String():       iso20022.ReasonPaymentNotReceived,
 	protocol.ResultReturnExceedsOriginal.String(): iso20022.ReasonWrongAmount,
+	protocol.ResultDeadlinePassed.String():        iso20022.ReasonDeadlinePassed,
 	string(client.CodeIDConflict):                 iso20022.ReasonDuplication,
 	string(CodeNoEncryptionKey):                   iso20022.ReasonCreditorNotRegistered,
 }
@@ -42,12 +44,16 @@ func convertReason(reason *iso20022.Reason) *outcome {
 
 func applyOutcome(status *iso20022.TransactionStatus, result outcome) {
 	status.Code, status.Reason, status.Position = iso20022.StatusRejected, nil, formatPosition(result.position)
+	if ended := result.ending; ended != nil {
+		status.Code, status.Reason = instant.DescribeEnding(ended.record, ended.voidReason, ended.isPartial)
+		return
+	}
 	cause, text := string(result.code), result.detail
 	switch result.status {
 	case client.StatusSettled:
 		status.Code = iso20022.StatusSettled
 		return
-	case client.StatusPending:
+	case client.StatusPending, client.StatusReserved:
 		status.Code = iso20022.StatusPending
 	case client.StatusRejected:
 		cause, text = result.result.String(), result.result.String()
@@ -84,7 +90,7 @@ func (c *Connector) findMessageFault(message *iso20022.Message) *messageFault {
 // checkHeaderAgents compares the firms of the AppHdr's agents with those of a payment's. An agent that the routing
 // table lacks is the operator of a service, or a provider that sends for a firm.
 func (c *Connector) checkHeaderAgents(message *iso20022.Message) error {
-	if message.Kind == iso20022.KindStatusRequest || message.Envelope.IsCopy {
+	if !message.Kind.IsPayment() || message.Envelope.IsCopy {
 		return nil
 	}
 	table := c.routingTable.Load()
@@ -122,11 +128,16 @@ func (c *Connector) postMessage(call *call) error {
 	if err != nil {
 		return newProblem(client.CodeInvalidRequest, "%v", err)
 	}
+	if problem := call.token.checkRight(anyPaymentRight); problem != nil && message.Kind != iso20022.KindStatusReport {
+		return problem
+	}
 	report, fault := iso20022.NewStatusReport(message), c.findMessageFault(message)
 	var statuses []iso20022.TransactionStatus
 	switch {
-	case fault != nil && (message.Kind == iso20022.KindStatusRequest || len(message.Transactions) == 0):
+	case fault != nil && (!message.Kind.IsPayment() || len(message.Transactions) == 0):
 		return fault.writeResponse(call, report)
+	case message.Kind == iso20022.KindStatusReport:
+		return c.answerInstantPayments(call, message, report, wait)
 	case message.Kind == iso20022.KindStatusRequest:
 		if statuses, err = c.answerStatusRequests(call, message); err != nil {
 			return err
@@ -228,11 +239,16 @@ func (c *Connector) paySubmission(call *call, paid *submission, wait time.Durati
 			submitted.plaintext = nil
 		}
 	}
-	outcomes, err := c.payInstructions(call, instructions, wait)
+	payments, err := c.startInstructions(call, instructions)
 	if err != nil {
 		return err
 	}
-	for offset, result := range outcomes {
+	ctx, stopFollowing := context.WithCancel(context.Background())
+	defer stopFollowing()
+	for offset, in := range instructions {
+		payments[offset] = c.payer.followOwnEnding(ctx, payments[offset], in.transfer.ID)
+	}
+	for offset, result := range call.waitForOutcomes(payments, wait) {
 		paid.transactions[indexes[offset]].result = result
 	}
 	_ = c.payer.forEachWithTimeout(call.request.Context(), len(paid.transactions), func(ctx context.Context, index int) error {
@@ -254,7 +270,9 @@ func (c *Connector) paySingleTransaction(call *call, paid *submission, report *i
 	if err != nil {
 		return err
 	}
-	c.respondAfterOutcome(call, payments[0], wait, func(result outcome) (int, string, []byte) {
+	ctx, stopFollowing := context.WithCancel(context.Background())
+	c.respondAfterOutcome(call, c.payer.followOwnEnding(ctx, payments[0], submitted.transfer.ID), wait, func(result outcome) (int, string, []byte) {
+		stopFollowing()
 		if submitted.result = result; result.code == client.CodeIDConflict {
 			ctx, cancel := context.WithTimeout(c.payer.lifetime, ledgerReadTimeout)
 			defer cancel()
@@ -284,6 +302,10 @@ func (c *Connector) resolveRepetition(ctx context.Context, repeated, first *subm
 		var isFound bool
 		if repeated.result, isFound = c.payer.readFirstOutcome(ctx, repeated.transfer.ID, repeated.fingerprint); !isFound {
 			repeated.result = newFailure(CodeKeyInUse, "%s", detail)
+		} else if start, isOpen := c.payer.findOwnStart(repeated.transfer.ID, repeated.result); isOpen {
+			if ended, err := c.payer.readEnding(ctx, start); err == nil && ended != nil {
+				repeated.result = *ended
+			}
 		}
 	}
 }

@@ -28,12 +28,14 @@ const (
 	CodeUnknownKey client.Code = "unknown_key"
 	// CodeGroupExpired reports an expired group, for which markers have taken the IDs of this firm's legs.
 	CodeGroupExpired client.Code = "group_expired"
+	// CodeDeadlinePassed reports a payment without a position whose deadline the ledger has passed.
+	CodeDeadlinePassed client.Code = "deadline_passed"
 	// CodeDailyLimitExceeded reports a request that its token's daily limit does not cover.
 	CodeDailyLimitExceeded client.Code = "daily_limit_exceeded"
 )
 
-// outcome is what the connector knows about a payment. It is final unless its status is client.StatusPending, and
-// that needs a certified block or an input that can never be valid: another connector may hold the same payment, with
+// outcome is what the connector knows about a payment. It is final unless its status is client.StatusPending or that of a
+// pending transfer, and that needs a certified block or an input that can never be valid: another connector may hold the same payment, with
 // another validator, routing table, registry or expiry. So the status is never client.StatusExpired.
 type outcome struct {
 	status   client.TransferStatus
@@ -45,6 +47,8 @@ type outcome struct {
 	reason iso20022.ReasonCode
 	// hasNoEffect reports that this connector's attempt moved no money and never will.
 	hasNoEffect bool
+	// ending is set if the outcome is that of a pending transfer's ending.
+	ending *ending
 }
 
 // newRefusal returns a final outcome.
@@ -90,12 +94,12 @@ func (o *outcome) convertToAudit() auditlog.Outcome {
 
 func (o *outcome) getHTTPStatus() int {
 	switch o.status {
-	case client.StatusSettled:
-		return http.StatusOK
 	case client.StatusRejected:
 		return http.StatusUnprocessableEntity
 	case client.StatusPending:
 		return http.StatusServiceUnavailable
+	case client.StatusRefused:
+		return o.code.HTTPStatus()
 	}
-	return o.code.HTTPStatus()
+	return http.StatusOK
 }

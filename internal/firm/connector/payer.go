@@ -12,6 +12,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -50,7 +51,7 @@ type admission struct {
 	// markerIDs has those of the payments that are resubmissions.
 	markerIDs []protocol.TransferID
 	// memory is released once openCount is 0.
-	memory    reservation
+	memory    allocation
 	openCount atomic.Int64
 }
 
@@ -74,6 +75,7 @@ func (p *payment) getOutcome() outcome {
 type payer struct {
 	ledger   *client.Client
 	keyring  *keyring
+	tracker  *pending.Tracker
 	config   *Config
 	budget   *memoryBudget
 	auditLog *auditlog.Log
@@ -88,7 +90,9 @@ type payer struct {
 	// openGroupCount counts the groups that are being sent.
 	openGroupCount atomic.Int64
 	barrier        readBarrier
-	markerTimeout  markerTimeoutCache
+	roundInterval  roundIntervalCache
+	// auditedStartCount counts the pending transfers whose endings the audit log awaits.
+	auditedStartCount atomic.Int64
 
 	mutex sync.Mutex
 	open  map[protocol.TransferID]*payment
@@ -105,6 +109,7 @@ func newPayer(c *Connector) *payer {
 		open: make(map[protocol.TransferID]*payment), openDebits: make(map[protocol.AccountID]client.Total), outcomeQueue: outcomeQueue{maxWorkerCount: runtime.GOMAXPROCS(0)},
 	}
 	p.lifetime, p.stop = context.WithCancel(context.Background())
+	p.tracker = pending.NewTracker(p.lifetime, p.ledger, c.firm, pendingWindowBytes)
 	p.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "dovetail_connector_payments_total", Help: "Payments that were accepted, by the status in which they ended.",
 	}, []string{"status"})
@@ -150,6 +155,7 @@ func (p *payer) chargeInstructions(caller *token, instructions []*instruction) (
 		records[index].Key = getAuditKey(caller.name, transfer.ID, in.fingerprint)
 		records[index].Payment = auditlog.Payment{
 			Kind: transfer.Kind, Debit: &transfer.Debit, Credit: &transfer.Credit, Currency: transfer.Currency, Amount: transfer.Amount, KnownHeight: height,
+			Reservation: transfer.Reservation,
 		}
 	}
 	batch, limitErr := p.auditLog.Accept(records, caller.dailyLimits)
@@ -162,7 +168,7 @@ func (p *payer) chargeInstructions(caller *token, instructions []*instruction) (
 // startPayments gives each instruction a payment, or none. Their IDs differ. The payments outlive the request.
 // An admission with markerIDs needs commitResubmissions.
 func (p *payer) startPayments(caller *token, instructions []*instruction) (_ *admission, err error) {
-	admitted := &admission{tokenName: caller.name, memory: reservation{budget: p.budget, percent: paymentPercent}}
+	admitted := &admission{tokenName: caller.name, memory: allocation{budget: p.budget, percent: paymentPercent}}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var added []*instruction
@@ -232,18 +238,32 @@ func (p *payer) addOpenDebit(account protocol.AccountID, amount protocol.Amount)
 func (p *payer) finishPayment(finished *payment, result outcome) {
 	admitted, transfer := finished.admission, &finished.transfer
 	p.outcomes.WithLabelValues(string(result.status)).Inc()
-	p.auditLog.Finish(getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint), result.convertToAudit())
+	auditKey := getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint)
+	if p.auditLog.Finish(auditKey, result.convertToAudit()); pending.IsOpenStatus(result.status) {
+		p.auditEnding(auditKey, result.position)
+	}
 	p.mutex.Lock()
 	delete(p.open, transfer.ID)
 	p.addOpenDebit(transfer.Debit, -transfer.Amount)
-	finished.outcome, finished.isFinished = result, true
-	close(finished.done)
+	finished.setOutcome(result)
 	p.mutex.Unlock()
 	if admitted.openCount.Add(-1) == 0 {
 		admitted.memory.release()
 	}
-	for _, waiting := range finished.waiters {
-		waiting.timer.Stop()
+	finished.wakeWaiters()
+}
+
+// setOutcome requires payer.mutex. wakeWaiters must follow without it.
+func (p *payment) setOutcome(result outcome) {
+	p.outcome, p.isFinished = result, true
+	close(p.done)
+}
+
+func (p *payment) wakeWaiters() {
+	for _, waiting := range p.waiters {
+		if waiting.timer != nil {
+			waiting.timer.Stop()
+		}
 		waiting.wake()
 	}
 }
@@ -264,6 +284,9 @@ func (p *payer) resolveConflict(ctx context.Context, conflicting *payment) {
 
 // lookUpTransfer returns nil if the ID has no position and is not pending at the validator.
 func (p *payer) lookUpTransfer(ctx context.Context, key protocol.TransferKey) (*client.TransferRecord, error) {
+	if record := p.tracker.FindCachedStart(key); record != nil {
+		return record, nil
+	}
 	if err := p.lookups.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -291,7 +314,7 @@ func (p *payer) readFirstOutcome(ctx context.Context, id protocol.TransferID, ex
 	}
 	if record.Transfer != nil {
 		first, err := p.keyring.readContent(ctx, record.Transfer)
-		if err != nil {
+		if err != nil && !record.Transfer.Kind.IsAnswer() {
 			return newFailure(client.CodeUnavailable, "the key was used, but its content cannot be compared: %v", err), true
 		}
 		if computeFingerprint(*record.Transfer, first) == expected {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/reservations"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
@@ -38,19 +39,26 @@ type PaymentRequest struct {
 	Amount jsontext.Value `json:"amount"`
 	// ReturnOf makes the payment a return of that transfer of Credit's firm.
 	ReturnOf *protocol.TransferID `json:"return_of,omitzero"`
+	reservations.Terms
 	iso20022.Details
 }
 
 // PaymentResponse is the outcome of a PaymentRequest.
 type PaymentResponse struct {
-	IdempotencyKey string              `json:"idempotency_key"`
+	// A payee's response about a reservation has PayerFirm instead of IdempotencyKey.
+	IdempotencyKey string              `json:"idempotency_key,omitzero"`
+	PayerFirm      *protocol.FirmID    `json:"payer_firm,omitzero"`
 	TransferID     protocol.TransferID `json:"transfer_id"`
-	// Status is settled, rejected, refused or pending.
+	// Status is never client.StatusExpired.
 	Status   client.TransferStatus `json:"status"`
 	Result   protocol.Result       `json:"result,omitzero"`
 	Position protocol.Position     `json:"position,omitzero"`
 	Code     client.Code           `json:"code,omitzero"`
 	Detail   string                `json:"detail,omitzero"`
+	// SettledAmount and Preimage are those of a reservation's post, and Reason is that of its void.
+	SettledAmount string             `json:"settled_amount,omitzero"`
+	Preimage      *protocol.Preimage `json:"preimage,omitzero"`
+	Reason        string             `json:"reason,omitzero"`
 	// Message is set only with CodeUnknownKey.
 	Message *PaymentResponse `json:"message,omitzero"`
 }
@@ -129,27 +137,41 @@ func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, er
 		in.transfer.Kind, in.transfer.ReturnOf = protocol.TransferReturn, request.ReturnOf
 		in.original = &original{key: protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *request.ReturnOf}, hasAccounts: true}
 	}
+	if err := request.Terms.Apply(&in.transfer); err != nil {
+		return nil, err
+	}
+	in.statedDeadline = protocol.Time(request.ReserveUntil)
 	in.fingerprint = computeFingerprint(in.transfer, &content{details: request.Details})
 	return in, nil
 }
 
 func newPaymentResponse(key string, id protocol.TransferID, result outcome) PaymentResponse {
-	return PaymentResponse{IdempotencyKey: key, TransferID: id, Status: result.status, Result: result.result, Position: result.position, Code: result.code, Detail: result.detail}
+	response := PaymentResponse{IdempotencyKey: key, TransferID: id, Status: result.status, Result: result.result, Position: result.position, Code: result.code, Detail: result.detail}
+	if ended := result.ending; ended != nil {
+		if response.Preimage, response.Reason = ended.record.Transfer.Preimage, ended.voidReason; result.status == client.StatusSettled {
+			response.SettledAmount = formatAmount(ended.record.Transfer.Amount, ended.record.Transfer.Currency)
+		}
+	}
+	return response
 }
 
 // readJSON decodes the body of a request that pays, and returns its wait.
 func (c *call) readJSON(value any, maxBytes int) (wait time.Duration, err error) {
 	body, wait, err := c.readBodyAndWait(maxBytes)
-	if err == nil {
-		err = c.memory.resize(c.baseBytes + jsonExpansion*len(body))
-	}
 	if err != nil {
 		return 0, err
 	}
-	if err := strictjson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), value); err != nil {
-		return 0, newProblem(client.CodeInvalidRequest, "%v", err)
+	return wait, c.decodeBody(body, value)
+}
+
+func (c *call) decodeBody(body []byte, value any) error {
+	if err := c.memory.resize(c.baseBytes + jsonExpansion*len(body)); err != nil {
+		return err
 	}
-	return wait, nil
+	if err := strictjson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), value); err != nil {
+		return newProblem(client.CodeInvalidRequest, "%v", err)
+	}
+	return nil
 }
 
 func (c *Connector) postPayment(call *call) error {
@@ -234,11 +256,11 @@ func (c *Connector) postPaymentBatch(call *call) error {
 		response.Payments[index] = PaymentResponse{IdempotencyKey: batch.Payments[index].IdempotencyKey, TransferID: in.transfer.ID}
 	}
 	batch.Payments = nil // It is not charged during the wait.
-	outcomes, err := c.payInstructions(call, instructions, wait)
+	payments, err := c.startInstructions(call, instructions)
 	if err != nil {
 		return err
 	}
-	for index, result := range outcomes {
+	for index, result := range call.waitForOutcomes(payments, wait) {
 		if result.status == client.StatusPending {
 			status = http.StatusServiceUnavailable
 		}

@@ -292,7 +292,11 @@ func (x *referenceIndex) readSegment(ctx context.Context, fromHeight, toHeight u
 func (x *referenceIndex) addEntries(ctx context.Context, segment *indexSegment, payments []*client.Movement) error {
 	entries := make([]indexEntry, len(payments))
 	err := forEachIndex(len(payments), func(index int) error {
-		payload, err := x.connector.keyring.readContentOrNothing(ctx, payments[index].Transfer)
+		sealed, err := x.connector.readSealedTransfer(ctx, payments[index].Transfer)
+		if err != nil {
+			return err
+		}
+		payload, err := x.connector.keyring.readContentOrNothing(ctx, sealed)
 		if err == nil && payload.needsKey {
 			x.hasUnreadable.Store(true)
 			entries[index].key, entries[index].needsKey = getPaymentKey(payments[index])

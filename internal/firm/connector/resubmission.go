@@ -196,7 +196,7 @@ func (c *Connector) applyLatestAttempts(ctx context.Context, paid *submission) {
 	if len(rejected) == 0 {
 		return
 	}
-	memory := &reservation{budget: &c.budget, percent: requestPercent}
+	memory := &allocation{budget: &c.budget, percent: requestPercent}
 	defer memory.release()
 	confirmErr := memory.resize(lookupBytes)
 	if confirmErr == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -20,12 +21,16 @@ type original struct {
 func (c *Connector) resolveReturn(ctx context.Context, caller *token, in *instruction) *outcome {
 	key := in.original.key
 	record, err := c.payer.lookUpTransfer(ctx, key)
+	if found := (&ledgerPayment{key: key, record: record}); record != nil && err == nil {
+		err = c.applyEnding(ctx, found)
+		record = found.record
+	}
 	// A validator hides every transfer of another firm that has not paid this one.
 	if err != nil && client.GetCode(err) != client.CodeForbidden {
 		return new(newFailure(client.CodeUnavailable, "look up the original: %v", err))
 	}
 	// The original may settle later, or in a block that this validator lacks. A payee must not learn of a rejected one.
-	if record == nil || record.Status != client.StatusSettled || record.Transfer == nil || record.Transfer.Credit.Firm() != c.firm {
+	if record == nil || record.Status != client.StatusSettled || record.Transfer == nil || record.Transfer.Credit.Firm() != c.firm || pending.SettlesStart(record.Transfer) && record.Transfer.GetPaymentKey() != key {
 		return new(newFailure(CodeUnknownOriginal, "up to height %d, firm %d has made no payment %s to this firm", c.ledger.MinHeight(), key.Firm, key.ID))
 	}
 	if problem := caller.checkOriginal(record.Transfer); problem != nil {

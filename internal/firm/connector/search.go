@@ -14,6 +14,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -23,6 +24,9 @@ type ledgerPayment struct {
 	key         protocol.TransferKey
 	record      *client.TransferRecord
 	description iso20022.Description
+	// start is set for a pending transfer. Once that has ended, record has the status and the position of its ending, which is in endingOutcome.
+	start         *pending.Start
+	endingOutcome *outcome
 	// earlierAttempts has the rejected attempts before this one, if readLatestAttempt found a payment of this firm.
 	earlierAttempts []*ledgerPayment
 	// deadline, unless zero, is that of the message. isPastDeadline is set if no further attempt can get a position.
@@ -75,7 +79,7 @@ func describeTransfer(transfer *protocol.Transfer, payload *content) iso20022.De
 	return iso20022.Description{References: buildReferences(transfer.ID, payload.details.EndToEndID), Amount: amount, Currency: currency}
 }
 
-// readPayment returns nil if key is neither a payment of this firm nor a settled one to it. caller, unless nil, must
+// readPayment returns nil if key is neither a payment of this firm nor a settled or reserved one to it. caller, unless nil, must
 // have the account of a payment of this firm.
 func (c *Connector) readPayment(ctx context.Context, caller *token, candidates *candidateSet, key protocol.TransferKey) (_ *ledgerPayment, err error) {
 	found := &ledgerPayment{key: key}
@@ -88,18 +92,21 @@ func (c *Connector) readPayment(ctx context.Context, caller *token, candidates *
 		return nil, err
 	}
 	transfer := found.record.Transfer
-	if key.Firm != c.firm && (transfer == nil || found.record.Status != client.StatusSettled || transfer.Credit.Firm() != c.firm) {
+	if key.Firm != c.firm && (transfer == nil || found.record.Result.IsRejection() || transfer.Credit.Firm() != c.firm) {
 		return nil, nil
 	}
 	if transfer == nil {
 		return found, nil
 	}
 	payload, err := c.keyring.readContentOrNothing(ctx, transfer)
+	if err == nil {
+		err = c.applyEnding(ctx, found)
+	}
 	if err != nil {
 		return nil, err
 	}
 	found.isUnreadable = payload.isUnreadable
-	if found.description = describeTransfer(transfer, payload); payload.transaction != nil {
+	if found.description = describeTransfer(found.record.Transfer, payload); payload.transaction != nil {
 		transaction := payload.transaction
 		found.sender, found.debtorAgent = transaction.GetSender().Agent, transaction.GetDebtorAgent()
 		if found.record.Result == protocol.ResultInsufficientFunds && transaction.Check() == nil {
@@ -131,6 +138,8 @@ func (p *ledgerPayment) isVisibleTo(caller *token) bool {
 func (p *ledgerPayment) getOutcome() outcome {
 	if number := len(p.earlierAttempts); number > 0 && p.record.Status == client.StatusPending {
 		return newFailure(CodeResubmissionPending, "resubmission %d has no outcome; send the message with resubmission=%[1]d for a final status", number)
+	} else if p.endingOutcome != nil {
+		return *p.endingOutcome
 	}
 	return convertRecord(p.record)
 }
@@ -147,9 +156,9 @@ func (p *ledgerPayment) hasShortID(text string) bool {
 	return text == formatShortID(p.key.ID) || slices.ContainsFunc(p.earlierAttempts, func(earlier *ledgerPayment) bool { return earlier.hasShortID(text) })
 }
 
-// hasPosition reports whether text is the position of one of the payment's attempts.
+// hasPosition reports whether text is the position of one of the payment's attempts, or of its start.
 func (p *ledgerPayment) hasPosition(text string) bool {
-	return text != "" && text == formatPosition(p.record.Position) ||
+	return text != "" && text == formatPosition(p.record.Position) || p.start != nil && text == formatPosition(p.start.Position) ||
 		slices.ContainsFunc(p.earlierAttempts, func(earlier *ledgerPayment) bool { return earlier.hasPosition(text) })
 }
 
@@ -212,20 +221,8 @@ type search struct {
 // findPayments returns each payment, at its latest attempt, that contradicts no stated reference. Only if there is none
 // of the stated message does it return those of another, which the caller must tell by ledgerPayment.isOfOtherMessage.
 func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayment, error) {
-	stated, ids := s.stated, c.listStatedIDs(s.stated)
-	derivedID := ids[0]
-	if s.candidates == nil && len(s.payers) > 1 {
-		s.candidates = c.readCandidates(ctx, stated)
-	}
-	var keys []protocol.TransferKey
-	for _, payer := range s.payers {
-		if payer != c.firm && s.candidates.excludesPayer(payer) {
-			continue
-		}
-		for _, id := range ids {
-			keys = append(keys, protocol.TransferKey{Firm: payer, ID: id})
-		}
-	}
+	stated := s.stated
+	keys, derivedID := c.listStatedKeys(ctx, s)
 	matches, err := c.readMatches(ctx, s, keys, derivedID)
 	if err != nil {
 		return nil, err
@@ -279,6 +276,23 @@ func (c *Connector) findPayments(ctx context.Context, s *search) ([]*ledgerPayme
 		return ofMessage, nil
 	}
 	return matches, nil
+}
+
+// listStatedKeys returns the keys that the stated IDs may have among the payers of s, and the ID that the references derive.
+func (c *Connector) listStatedKeys(ctx context.Context, s *search) (keys []protocol.TransferKey, derivedID protocol.TransferID) {
+	ids := c.listStatedIDs(s.stated)
+	if s.candidates == nil && len(s.payers) > 1 {
+		s.candidates = c.readCandidates(ctx, s.stated)
+	}
+	for _, payer := range s.payers {
+		if payer != c.firm && s.candidates.excludesPayer(payer) {
+			continue
+		}
+		for _, id := range ids {
+			keys = append(keys, protocol.TransferKey{Firm: payer, ID: id})
+		}
+	}
+	return keys, ids[0]
 }
 
 // hasUETR reports whether a UETR decides the subject's transfer ID. A return has that of its original.
@@ -370,7 +384,7 @@ func getPaymentKey(source *client.Movement) (_ protocol.TransferKey, isPayment b
 	if source.Transfer == nil {
 		return protocol.TransferKey{}, false
 	}
-	return protocol.TransferKey{Firm: source.Transfer.Debit.Firm(), ID: source.Transfer.ID}, true
+	return source.Transfer.GetPaymentKey(), true
 }
 
 // firstPageLength keeps a short range from costing a full page of the blocks after it.
@@ -409,7 +423,7 @@ func (c *Connector) scanRejections(ctx context.Context, fromHeight, toHeight uin
 			if record.Position.Height > toHeight {
 				return true, nil
 			}
-			if transfer := record.Transfer; transfer != nil && !transfer.Kind.NeedsAgent() && !IsMarker(transfer) {
+			if transfer := record.Transfer; transfer != nil && !transfer.Kind.NeedsAgent() && !transfer.Kind.IsAnswer() && !IsMarker(transfer) {
 				if isContinued, err := visit(&client.Movement{Position: record.Position, Amount: -transfer.Amount, Transfer: transfer}); !isContinued || err != nil {
 					return false, err
 				}

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -46,12 +47,19 @@ func (p *payer) commitAdmissions() {
 	for _, admitted := range admissions {
 		if err := p.auditLog.Sync(admitted.auditBatch); err != nil {
 			p.failPayments(admitted, admitted.payments, newUnsentFailure(client.CodeUnavailable, "%v", err))
-		} else if len(admitted.payments) == 1 && admitted.blocker == (protocol.TransferID{}) {
-			singles = append(singles, admitted.payments[0])
+		} else if (len(admitted.payments) == 1 || admitted.payments[0].transfer.Kind.IsAnswer()) && admitted.blocker == (protocol.TransferID{}) {
+			// A request's answers draw on no funds, so they have no order.
+			for _, single := range admitted.payments {
+				if single.admission == admitted {
+					singles = append(singles, single)
+				}
+			}
 		} else {
 			go p.sendBatch(admitted)
 		}
 	}
+	// A transaction has one kind.
+	slices.SortStableFunc(singles, func(left, right *payment) int { return cmp.Compare(left.transfer.Kind, right.transfer.Kind) })
 	p.sendPayments(singles, p.ledger.SendAll)
 }
 
@@ -131,7 +139,7 @@ func countSharingPayments(sequence []*payment) int {
 	byteCount := 0
 	for index, next := range sequence {
 		byteCount += next.getEncodedBytes()
-		if byteCount > transactionBodyBytes || index == protocol.MaxTransactionTransfers || next.isSignedAlone() {
+		if byteCount > transactionBodyBytes || index == protocol.MaxTransactionTransfers || next.isSignedAlone() || !next.transfer.Kind.CanShareTransaction(sequence[0].transfer.Kind) {
 			return max(index, 1)
 		}
 	}
@@ -145,7 +153,13 @@ func (p *payment) isSignedAlone() bool {
 	return p.transfer.Kind == protocol.TransferReturn || p.deadline != 0
 }
 
-func (p *payment) getEncodedBytes() int { return transferOverheadBytes + len(p.transfer.Reference) }
+func (p *payment) getEncodedBytes() int {
+	const maxKindFieldBytes = 64
+	if p.transfer.Kind != protocol.TransferPlain {
+		return transferOverheadBytes + maxKindFieldBytes + len(p.transfer.Reference)
+	}
+	return transferOverheadBytes + len(p.transfer.Reference)
+}
 
 // sendSequence sends one request's payments from one account, so that they get the results of their order. The ledger
 // orders only the transfers inside one transaction. So several transactions are sent together only while the
@@ -199,7 +213,7 @@ func (p *payer) countFundedPayments(admitted *admission, sequence []*payment, ma
 	if err != nil {
 		return 0
 	}
-	shortfall := committed.Add(-account.Balance).Add(-account.CreditLimit)
+	shortfall := committed.Add(-account.GetAvailable()).Add(-account.CreditLimit)
 	if skipped := skippedAmount.Int(); skipped.IsInt64() {
 		shortfall = shortfall.Add(protocol.Amount(skipped.Int64()))
 	} else {

@@ -32,7 +32,11 @@ func listRoutes() []route {
 	return []route{
 		{"POST /v1/payments", anyPaymentRight, 0, waitParameters, (*Connector).postPayment},
 		{"POST /v1/payment-batches", anyPaymentRight, 0, waitParameters, (*Connector).postPaymentBatch},
-		{"GET /v1/payments/{key...}", anyPaymentRight, lookupBytes, nil, (*Connector).getPayment},
+		{"GET /v1/payments/{key...}", anyPaymentRight, lookupBytes, waitParameters, (*Connector).getPayment},
+		{"GET /v1/reservations", rightRead | rightAnswer, pageBytes, []string{"cursor", "limit", "wait_ms", "direction"}, (*Connector).listReservations},
+		{"GET /v1/reservations/{payer_firm}/{transfer_id}", rightRead | rightAnswer, lookupBytes, waitParameters, (*Connector).getReservation},
+		{"POST /v1/reservations/{payer_firm}/{transfer_id}/post", rightRead | rightAnswer, 0, waitParameters, (*Connector).postReservation},
+		{"POST /v1/reservations/{payer_firm}/{transfer_id}/void", rightRead | rightAnswer, 0, waitParameters, (*Connector).voidReservation},
 		{"GET /v1/incoming", rightRead, pageBytes, feedParameters, (*Connector).getIncomingPayments},
 		{"GET /v1/outgoing", rightRead, pageBytes, feedParameters, (*Connector).listOutgoingPayments},
 		{"GET /v1/rejected", rightRead, pageBytes, pageParameters, (*Connector).listRejectedPayments},
@@ -43,8 +47,9 @@ func listRoutes() []route {
 		{"POST /v1/fundings", anyPaymentRight, 0, waitParameters, (*Connector).postFunding},
 		{"GET /v1/fundings", rightRead, pageBytes, feedParameters, (*Connector).listFundings},
 		{"GET /v1/agent-limits", rightRead | rightFund, pageBytes, nil, (*Connector).listAgentLimits},
-		{"POST /v1/iso20022", anyPaymentRight, 0, []string{"resubmission", "wait_ms"}, (*Connector).postMessage},
+		{"POST /v1/iso20022", anyPaymentRight | rightAnswer, 0, []string{"resubmission", "wait_ms"}, (*Connector).postMessage},
 		{"GET /v1/iso20022/incoming", rightRead, pageBytes, []string{"cursor", "wait_ms"}, (*Connector).getIncomingMessage},
+		{"GET /v1/iso20022/instant", rightRead | rightAnswer, lookupBytes, []string{"cursor", "wait_ms"}, (*Connector).getInstantPayment},
 		{"GET /v1/iso20022/camt.054", rightRead, pageBytes, feedParameters, (*Connector).getNotification},
 		{"GET /v1/iso20022/camt.053", rightRead, pageBytes, []string{"account", "date", "from_time", "to_time"}, (*Connector).getStatement},
 		{"GET /v1/iso20022/camt.052", rightRead, pageBytes, []string{"account", "from_time"}, (*Connector).getIntradayReport},
@@ -62,7 +67,7 @@ func (c *Connector) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range append(listRoutes(), unknownRoute) {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			call := &call{writer: deadlineWriter{writer}, request: request, connector: c, memory: reservation{budget: &c.budget, percent: requestPercent}}
+			call := &call{writer: deadlineWriter{writer}, request: request, connector: c, memory: allocation{budget: &c.budget, percent: requestPercent}}
 			defer call.memory.release()
 			err := c.admitCall(call, &route)
 			if err == nil {

@@ -27,14 +27,15 @@ const (
 	rightRead
 	rightFund
 	rightMetrics
+	rightAnswer
 	// anyPaymentRight is for the routes that pay or report one payment. They check each payment themselves.
 	anyPaymentRight = rightPay | rightReturn | rightRead | rightFund
 	// bareSecretRights are those of a secret without a name.
-	bareSecretRights = rightPay | rightReturn | rightRead | rightMetrics
+	bareSecretRights = rightPay | rightReturn | rightRead | rightMetrics | rightAnswer
 )
 
 // rightNames is indexed by the bit of a right.
-var rightNames = []string{"pay", "return", "read", "fund", "metrics"}
+var rightNames = []string{"pay", "return", "read", "fund", "metrics", "answer"}
 
 func (r rights) String() string {
 	var names []string
@@ -242,7 +243,7 @@ var (
 	foreignCommentPattern = regexp.MustCompile(`^(;|//|--|/\*|<!--)`)
 	tokenNamePattern      = regexp.MustCompile(`^[A-Za-z0-9._-]{1,21}$`)
 	// optionPartPattern matches an option, or a part of its list of accounts, limits or rights.
-	optionPartPattern = regexp.MustCompile(`(rights|accounts|_limit)=|(,|\.\.)F[0-9]+-[0-9]|F[0-9]+-[0-9]+(,|\.\.)|(^|,)[A-Z]{3}:[0-9]|(pay|return|read|fund|metrics),`)
+	optionPartPattern = regexp.MustCompile(`(rights|accounts|_limit)=|(,|\.\.)F[0-9]+-[0-9]|F[0-9]+-[0-9]+(,|\.\.)|(^|,)[A-Z]{3}:[0-9]|(pay|return|read|fund|metrics|answer),`)
 	// punctuatedWordPattern matches a misspelled option, a list or a URL, and no text in base64.
 	punctuatedWordPattern = regexp.MustCompile(`^[A-Za-z_-]+=[^=]|[,:]|\.\.`)
 )

@@ -14,6 +14,8 @@ type Account struct {
 	Currency    protocol.Currency  `json:"currency"`
 	Balance     string             `json:"balance"`
 	CreditLimit string             `json:"credit_limit"`
+	// Reserved is the sum of the open reservations from the account.
+	Reserved string `json:"reserved"`
 	// Available is the largest payment that the account can fund: 0 if it is closed, or its firm is suspended.
 	Available string `json:"available"`
 	IsClosed  bool   `json:"closed,omitzero"`
@@ -32,13 +34,14 @@ type AccountPage struct {
 
 func convertAccount(account *client.Account, isSuspended bool) Account {
 	// A credit limit can be lowered below the overdraft, and the sum can exceed the largest amount.
-	available := max(account.Balance+min(account.CreditLimit, maxAmount-max(account.Balance, 0)), 0)
+	unreserved := account.GetAvailable()
+	available := max(unreserved+min(account.CreditLimit, maxAmount-max(unreserved, 0)), 0)
 	if account.IsClosed || isSuspended {
 		available = 0
 	}
 	return Account{
 		ID: account.ID, Currency: account.Currency, Balance: formatAmount(account.Balance, account.Currency), CreditLimit: formatAmount(account.CreditLimit, account.Currency),
-		Available: formatAmount(available, account.Currency), IsClosed: account.IsClosed, Height: account.Height, StaleMillis: account.StaleMillis,
+		Reserved: formatAmount(account.Reserved, account.Currency), Available: formatAmount(available, account.Currency), IsClosed: account.IsClosed, Height: account.Height, StaleMillis: account.StaleMillis,
 	}
 }
 
@@ -155,7 +158,7 @@ func (c *Connector) readRejectedPage(call *call, query client.ListQuery) (_ *Rej
 	}
 	response, outage := &RejectedPage{Next: page.Next, HasMore: page.HasMore}, new(lookupOutage)
 	for index, record := range page.Transfers {
-		if record.Transfer == nil || IsMarker(record.Transfer) || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
+		if record.Transfer == nil || IsMarker(record.Transfer) || record.Transfer.Kind.IsAnswer() || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
 			continue
 		}
 		rejected, err := c.readMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)

@@ -158,7 +158,7 @@ func (m *Message) checkSharedElements(isStored bool) *Reason {
 
 // Check returns the reason to reject the whole message, or nil.
 func (m *Message) Check() *Reason {
-	if m.sharedReason != nil && (m.sharedReason.Code == ReasonInvalidFormat || m.Kind != KindStatusRequest && !m.hasRefusedSettlement()) {
+	if m.sharedReason != nil && (m.sharedReason.Code == ReasonInvalidFormat || m.Kind.IsPayment() && !m.hasRefusedSettlement()) {
 		return m.sharedReason
 	}
 	return m.checkTotals()
@@ -180,7 +180,7 @@ func (m *Message) checkTotals() *Reason {
 	if len(m.Transactions) == 0 {
 		return NewReason(ReasonMissingElement, "the message has no %s; each transaction must be listed", m.layout.transaction)
 	}
-	if m.Kind == KindStatusRequest {
+	if !m.Kind.IsPayment() {
 		return nil
 	}
 	if count, _ := strconv.Atoi(m.header.getText("NbOfTxs")); count != len(m.Transactions) {

@@ -38,7 +38,7 @@ var (
 	federalWrapperPattern = regexp.MustCompile(`^(?:FedNow|FedwireFunds)(?:Financial)?(\w+?)(?:V2)?$`)
 	federalWrapperNames   = map[Kind]string{
 		KindCreditTransfer: "CustomerCreditTransfer", KindInstitutionTransfer: "InstitutionCreditTransfer",
-		KindReturn: "PaymentReturn", KindStatusRequest: "PaymentStatusRequest",
+		KindReturn: "PaymentReturn", KindStatusRequest: "PaymentStatusRequest", KindStatusReport: "PaymentStatus",
 	}
 )
 

@@ -89,7 +89,7 @@ func (t *Transaction) readOriginal(group References) Description {
 		SettlementDate: cmp.Or(source.getText("OrgnlIntrBkSttlmDt"), copied.getText("IntrBkSttlmDt")),
 		DebtorAgent:    readAgent(copied.findChild("DbtrAgt")), CreditorAgent: readAgent(copied.findChild("CdtrAgt")),
 	}
-	if t.Kind() == KindStatusRequest {
+	if !t.Kind().IsPayment() {
 		original.ClearingReference = source.getText("ClrSysRef")
 	}
 	if amount := cmp.Or(source.findChild("OrgnlIntrBkSttlmAmt"), copied.findChild("IntrBkSttlmAmt")); amount != nil {

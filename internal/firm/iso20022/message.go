@@ -18,7 +18,11 @@ const (
 	KindInstitutionTransfer Kind = "pacs.009"
 	KindReturn              Kind = "pacs.004"
 	KindStatusRequest       Kind = "pacs.028"
+	KindStatusReport        Kind = "pacs.002"
 )
+
+// IsPayment reports whether a message of this kind has amounts to pay.
+func (k Kind) IsPayment() bool { return layouts[k].amount != "" }
 
 const firstPaymentVersion = 2
 
@@ -59,6 +63,10 @@ var layouts = map[Kind]*layout{
 		firstVersion: 1, statusVersions: []int{8, 9, 10, 11, 12, 14, 16},
 		body: "FIToFIPmtStsReq", transaction: "TxInf", bodyType: "StatusRequests", transactionType: "StatusRequest", requiredHeader: []string{"CreDtTm"},
 	},
+	KindStatusReport: {
+		firstVersion: 3, statusVersions: []int{3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16},
+		body: "FIToFIPmtStsRpt", transaction: "TxInfAndSts", bodyType: "StatusReports", transactionType: "StatusReport", requiredHeader: []string{"CreDtTm"},
+	},
 }
 
 // Message is a parsed document.
@@ -90,12 +98,12 @@ type inheritedElement struct {
 	digest  [sha256.Size]byte
 }
 
-// Transaction is one credit transfer, return or status request of a Message.
+// Transaction is one credit transfer, return, status request or status of a Message.
 type Transaction struct {
-	// References are those that a status report repeats: for a status request, they are those of Original.
+	// References are those that a status report repeats: for a status request or a status, they are those of Original.
 	// A return's TransactionID is its RtrId.
 	References References
-	// Original is what a return or a status request states about its subject.
+	// Original is what a return, a status request or a status states about its subject.
 	Original Description
 	// Amount and Currency are the interbank settlement amount.
 	Amount, Currency string
@@ -148,7 +156,7 @@ func (m *Message) readName(document *element) error {
 	}
 	kind, versionText, _ := strings.Cut(m.Name, ".001.")
 	if m.Kind, m.layout = Kind(kind), layouts[Kind(kind)]; m.layout == nil {
-		return fmt.Errorf("the message is %.40q, expected %s, %s, %s or %s", m.Name, KindCreditTransfer, KindInstitutionTransfer, KindReturn, KindStatusRequest)
+		return fmt.Errorf("the message is %.40q, expected %s, %s, %s, %s or %s", m.Name, KindCreditTransfer, KindInstitutionTransfer, KindReturn, KindStatusRequest, KindStatusReport)
 	}
 	m.version, _ = strconv.Atoi(versionText)
 	if lastVersion := m.layout.firstVersion + len(m.layout.statusVersions) - 1; m.version < m.layout.firstVersion || m.version > lastVersion || len(versionText) != 2 {
@@ -173,7 +181,7 @@ func (m *Message) readTransactions() error {
 	m.inherited = make(map[string]inheritedElement)
 	for _, name := range inheritedNames {
 		source := m.header.findChild(name)
-		if groups := m.body.listChildren(name); len(groups) == 1 && name == "OrgnlGrpInf" {
+		if groups := append(m.body.listChildren(name), m.body.listChildren(name+"AndSts")...); len(groups) == 1 && name == "OrgnlGrpInf" {
 			source = groups[0]
 		}
 		m.inherited[name] = inheritedElement{element: source, digest: m.computeElementDigest(source)}

@@ -69,7 +69,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		for _, transaction := range message.Transactions {
-			if transaction.Check() != nil || message.Kind == KindStatusRequest {
+			if transaction.Check() != nil || !message.Kind.IsPayment() {
 				continue
 			}
 			transaction.GetPeriod()

@@ -150,6 +150,7 @@ var documentedTypes = [][2]string{
 	{"CustomerTransfer", "`CdtTrfTxInf` of pacs.008"}, {"InstitutionTransfer", "`CdtTrfTxInf` of pacs.009"},
 	{"Returns", "pacs.004"}, {"ReturnHeader", "`GrpHdr` of pacs.004"}, {"Return", "`TxInf` of pacs.004"}, {"ReturnChain", "`RtrChain`"},
 	{"StatusRequests", "pacs.028"}, {"RequestHeader", "`GrpHdr` of pacs.028"}, {"StatusRequest", "`TxInf` of pacs.028"},
+	{"StatusReports", "pacs.002"}, {"ReportHeader", "`GrpHdr` of pacs.002"}, {"GroupStatus", "`OrgnlGrpInfAndSts`"}, {"StatusReport", "`TxInfAndSts`"},
 	{"OriginalGroup", "`OrgnlGrpInf`"}, {"OriginalTransaction", "`OrgnlTxRef`"}, {"PaymentID", "`PmtId`"}, {"Settlement", "`SttlmInf`"},
 	{"TimeRequest", "`SttlmTmReq`"}, {"AdditionalTimes", "`AddtlDtTm`"}, {"Agent", "An agent"}, {"Institution", "`FinInstnId`"},
 	{"Member", "`ClrSysMmbId`"}, {"ClearingSystem", "`ClrSysId`"}, {"OtherInstitution", "`Othr` of an agent"},

@@ -12,6 +12,7 @@ type ReasonCode string
 
 // Reason codes.
 const (
+	ReasonPayeeTimeout           ReasonCode = "AB05"
 	ReasonInvalidDebtorAccount   ReasonCode = "AC02"
 	ReasonInvalidCreditorAccount ReasonCode = "AC03"
 	ReasonBlockedAccount         ReasonCode = "AC06"
@@ -32,6 +33,7 @@ const (
 	ReasonDebtorNotRegistered    ReasonCode = "DNOR"
 	ReasonInvalidDate            ReasonCode = "DT01"
 	ReasonInvalidFormat          ReasonCode = "FF01"
+	ReasonNotSpecified           ReasonCode = "MS03"
 	ReasonNarrative              ReasonCode = "NARR"
 	ReasonInvalidDebtorBank      ReasonCode = "RC03"
 	ReasonInvalidCreditorBank    ReasonCode = "RC04"
@@ -77,6 +79,7 @@ type StatusCode string
 // Status codes.
 const (
 	StatusSettled  StatusCode = "ACSC"
+	StatusChanged  StatusCode = "ACWC"
 	StatusRejected StatusCode = "RJCT"
 	StatusPending  StatusCode = "PDNG"
 )

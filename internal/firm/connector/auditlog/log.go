@@ -37,7 +37,9 @@ const (
 const (
 	EventAccepted = "accepted"
 	EventFinished = "finished"
-	EventDenied   = "denied"
+	// EventEnded follows EventFinished for a pending transfer. Its Amount is what has settled.
+	EventEnded  = "ended"
+	EventDenied = "denied"
 	// EventResumed follows a failed write, whose records are lost.
 	EventResumed = "resumed"
 )
@@ -69,6 +71,8 @@ type Payment struct {
 	Credit   *protocol.AccountID   `json:"credit_account,omitzero"`
 	Currency protocol.Currency     `json:"currency,omitzero"`
 	Amount   protocol.Amount       `json:"amount_minor,omitzero"`
+	// Reservation is the payer's ID of the reservation that a post or a void answers.
+	Reservation *protocol.TransferID `json:"reservation,omitzero"`
 	// KnownHeight is a height that was certified before the payment was accepted.
 	KnownHeight uint64 `json:"known_height,omitzero"`
 }
@@ -291,6 +295,16 @@ func (l *Log) Finish(key Key, outcome Outcome) {
 	defer l.mutex.Unlock()
 	record := Record{Time: l.advanceDay(), Event: EventFinished, Key: key, Outcome: outcome}
 	record.IsReleased = l.totals.shouldRelease(key, &outcome)
+	l.appendRecord(&record)
+}
+
+// End records the ending of a pending transfer, which has moved settledAmount. The rest no longer counts against the daily total.
+func (l *Log) End(key Key, outcome Outcome, settledAmount protocol.Amount) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	record := Record{Time: l.advanceDay(), Event: EventEnded, Key: key, Payment: Payment{Amount: settledAmount}, Outcome: outcome}
+	_, isOpen := l.totals.openCharges[key]
+	record.IsReleased = isOpen && settledAmount == 0
 	l.appendRecord(&record)
 }
 

@@ -1,0 +1,29 @@
+package iso20022
+
+import (
+	"cmp"
+	"strings"
+)
+
+// IsInstant reports whether the transaction is a customer's credit transfer with the local instrument INST.
+func (t *Transaction) IsInstant() bool {
+	instrument := cmp.Or(t.element.findChild("PmtTpInf", "LclInstrm"), t.message.inherited["PmtTpInf"].element.findChild("LclInstrm"))
+	return t.Kind() == KindCreditTransfer && instrument.getText("Cd") == "INST"
+}
+
+// GetStatus returns what a transaction of a pacs.002 reports. Without its own status or reason, it has that of its group, unless it names
+// another message. The fields of reason may be empty.
+func (t *Transaction) GetStatus() (code, groupCode StatusCode, reason Reason) {
+	group := t.message.inherited["OrgnlGrpInf"].element
+	if group.getText("OrgnlMsgId") != t.Original.MessageID {
+		group = nil
+	}
+	source := cmp.Or(t.element.findChild("StsRsnInf"), group.findChild("StsRsnInf"))
+	texts := []string{source.getText("Rsn", "Prtry")}
+	for _, line := range source.listChildren("AddtlInf") {
+		texts = append(texts, line.getText())
+	}
+	groupCode = StatusCode(group.getText("GrpSts"))
+	reason = Reason{Code: ReasonCode(strings.Clone(source.getText("Rsn", "Cd"))), Text: joinTexts(texts, " ")}
+	return cmp.Or(StatusCode(t.element.getText("TxSts")), groupCode), groupCode, reason
+}
