@@ -1,7 +1,6 @@
 # Reservations
 
-**Not in the product yet.** Commits 9ed8db6 to 50813d8 gave reservations to the ledger, the validator's API, the Go client, the command line and `audit`, and 4c53826 removed them again.
-Revert 4c53826 to continue. They have had no independent review, and [What is left](#what-is-left) lists the rest. `docs/results.md` of 50813d8 has the rules, and [state-table.md](state-table.md) the storage below them.
+[What is left](#what-is-left) lists the open work. `docs/results.md` has the rules, [state-table.md](state-table.md) the storage below them, and [connector-pending.md](connector-pending.md) the connector's part.
 
 ## The design, and the options that lost
 
@@ -58,17 +57,15 @@ A throwaway program drove a development network of four validators, with 250 ms 
 ## What is left
 
 1. **The protocol version.** `Rules.AllowsReservations` is set in version 5. If that version is released first, move it to the next row. The index then needs no migration, but an earlier release would misread the new rows.
-2. **The connector, ISO 20022, the TypeScript client and verifier, and the console.** They know no new kind or result. The connector's feed readers take a movement's ID for the payer's, which is wrong for a post: use
-   `Transfer.GetPaymentKey`. The payer's encrypted reference is in the reservation, not in the post. The connector must also refuse a deadline nearer than 5 s and two rounds.
+2. **The TypeScript client and verifier, and the console.** They know no new kind or result. A post's payment has the ID of `Transfer.GetPaymentKey`, and the payer's reference is in the reservation.
 3. **Test vectors** for the four kinds and the ledger's salt, in `docs/test-vectors.json`.
 4. **The lab's workload and checker, and the promise check,** and so every test under faults: a halt across deadlines, and a post that races its deadline or a void on a network.
-5. **The route table of `docs/api.md`,** and **the changelog:** reservations, the new statuses and results, and 507,904 entries in a block's batches instead of 524,288. Also a metric of open and overdue reservations.
+5. **A metric** of open and overdue reservations.
 6. **Known weak points.**
    - A reservation costs 2 of an allowance, but the stages of an allowance are still one block of entries apart. A firm far over its burst can cross two stages in one block.
    - A block's releases are bounded by count, but the tombstones that it passes are not: up to a payer's 1,048,576, once. A listing through the API is charged only for the rows that it returns.
    - Between scrubs, a wrong row of a reservation with a valid checksum is served. A block whose result depends on it differs from its header, which rebuilds the index.
    - `transfer get` of a reservation does not show its ending; `reservation wait` does.
-   - The search of credits by ID (`api/transfer_search.go`) does not follow a reservation to its post.
 
 ## How queues fit
 
