@@ -26,9 +26,10 @@ const (
 // that one also act as batchers, for the validators that are at another height.
 type chain struct {
 	head BlockApplied
-	// lastBlockTime is when the head was applied.
-	lastBlockTime time.Duration
-	// resumeTimes has when the latest overdue blocks were applied, newest first.
+	// lastBlockTime is when this validator learned of certifiedHeight, which exceeds the head while it lags.
+	certifiedHeight uint64
+	lastBlockTime   time.Duration
+	// resumeTimes has when the latest overdue blocks were certified, newest first.
 	resumeTimes [maxDeferredBlocks]time.Duration
 	// drainEnd is as long after each overdue block as that was overdue.
 	drainEnd        time.Duration
@@ -40,7 +41,7 @@ type chain struct {
 
 func newChain(head BlockApplied, now time.Duration) chain {
 	c := chain{
-		head: head, lastBlockTime: now,
+		head: head, certifiedHeight: head.Height, lastBlockTime: now,
 		blockByteCounts: percentile.NewWindow[int](recentBlockCount), proposers: [...]protocol.ValidatorID{head.Proposer, head.Proposer, head.Proposer},
 	}
 	c.roundDurations = percentile.NewWindow[time.Duration](recentBlockCount)
@@ -54,24 +55,39 @@ func newChain(head BlockApplied, now time.Duration) chain {
 	return c
 }
 
-// appendBlock reports whether block starts a turn.
-func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int) (startsTurn bool) {
+// recordCertificate ends a round. Its block may be applied much later, which is no delay of the ledger.
+func (c *chain) recordCertificate(now time.Duration, height uint64) {
+	if height <= c.certifiedHeight {
+		return
+	}
 	if c.isBlockOverdue(now) {
 		c.drainEnd = max(c.drainEnd, now+now-c.getOverdueTime())
 		copy(c.resumeTimes[1:], c.resumeTimes[:])
 		c.resumeTimes[0] = now
 	}
 	c.roundDurations.Add(now - c.lastBlockTime)
-	// The height decides, because a faulty proposer could choose timestamps with which only its own blocks start turns.
-	turnBlockCount := uint64(max(turnDuration/block.RoundInterval, 1))
-	startsTurn = !block.HasTimedTurns || block.Height%turnBlockCount == 0
+	c.certifiedHeight, c.lastBlockTime = height, now
+}
+
+// appendBlock reports whether block starts a turn.
+func (c *chain) appendBlock(now time.Duration, block BlockApplied, byteCount int) (startsTurn bool) {
+	c.recordCertificate(now, block.Height)
+	c.head = block
+	startsTurn = c.computeTurn(block.Height) > c.computeTurn(block.Height-1)
 	if startsTurn {
 		copy(c.proposers[1:], c.proposers[:])
 		c.proposers[0] = block.Proposer
 	}
-	c.head, c.lastBlockTime = block, now
 	c.blockByteCounts.Add(byteCount)
 	return startsTurn
+}
+
+// computeTurn follows the height, because a faulty proposer could choose timestamps with which only its own blocks start turns.
+func (c *chain) computeTurn(height uint64) uint64 {
+	if !c.head.HasTimedTurns {
+		return height
+	}
+	return height / uint64(max(turnDuration/c.head.RoundInterval, 1))
 }
 
 // estimateLedgerTime returns the timestamp of a block that is proposed now, at least, without the wall clock.
@@ -117,6 +133,9 @@ func (c *chain) isSteady(now, duration time.Duration) bool {
 
 // listBatchers returns the batcher, and then its substitutes.
 func (c *chain) listBatchers() [3]protocol.ValidatorID {
+	if c.computeTurn(c.certifiedHeight) > c.computeTurn(c.head.Height) {
+		return c.proposers // The others are in a later turn.
+	}
 	return [...]protocol.ValidatorID{c.getBatcher(), c.proposers[0], c.proposers[2]}
 }
 

@@ -61,6 +61,9 @@ type Core struct {
 	pulls         *pulls
 	subscriptions *subscriptions
 
+	// certified has the batches of the latest BlockCertified.
+	certified map[protocol.Hash]bool
+
 	freeWorkerCount           int
 	nextSequence              uint64
 	maintenanceTime, rateTime time.Duration
@@ -77,7 +80,7 @@ func New(config Config, now time.Duration) *Core {
 	c := &Core{
 		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
 		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
-		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast,
+		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast, certified: make(map[protocol.Hash]bool),
 	}
 	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
 	c.sites = newSites(e, c.subscriptions, c.relays)
@@ -145,7 +148,7 @@ func (c *Core) maintainParts() {
 		conditions.deliveryRatio, conditions.ownDeliveryRatio = c.capacity.getCalmDeliveryRatio(), c.capacity.getCalmDeliveryRatio()
 	}
 	c.capacity.updateRate(congestion{
-		hasBacklog: c.shares.hasAnyBacklog(), validationWait: c.now - min(c.validation.getOldestTime(), c.now),
+		hasBacklog: c.shares.hasAnyBacklog(), validationWait: c.estimateQuorumWait(),
 		unsentBytes: c.countUnsentBytes(),
 		// This validator's own broadcasts avoid the relays that are silent here, and no batcher can feign their loss.
 		deliveryRatio: max(conditions.deliveryRatio, conditions.ownDeliveryRatio),
@@ -156,6 +159,19 @@ func (c *Core) maintainParts() {
 	c.maintainBatches()
 	c.startSweep()
 	c.maintainSending()
+}
+
+// estimateQuorumWait returns this validator's wait for a worker, as far as a quorum may have it too.
+func (c *Core) estimateQuorumWait() time.Duration {
+	wait := c.validation.getLongestWait(c.now)
+	switch {
+	case c.now-c.capacity.latestDelayTime < quorumDelayLifetime:
+		quorumDelay := max(c.capacity.latestDelay, c.now-c.window.findOldestRequest())
+		return min(wait, max(quorumDelay-c.capacity.getBaseDelay(), 0))
+	case c.reception.isOutpaced():
+		return 0
+	}
+	return wait
 }
 
 func (c *Core) countUnsentBytes() int { return c.queue.getByteCount() + c.deferred.getByteCount() }
@@ -193,16 +209,20 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 	}
 }
 
-// startJob gives a worker operations, or else what a proposal requires, or else this validator's own batch, which
-// the window bounds, or else another received batch. It reports false if there is none.
+// startJob gives a worker operations, or else this validator's own batch, which the window bounds, or else what a block
+// requires, or else another received batch. It reports false if there is none.
 func (c *Core) startJob() bool {
 	if c.getOperationCutTime() <= c.now {
 		c.startBuild(c.queue.cutOperations())
 		return true
 	}
-	if !c.validation.hasRequired() && c.getCutTime() <= c.now {
+	if c.getCutTime() <= c.now {
 		c.startBuild(c.cutBatch())
 		return true
+	}
+	// It is too late for a vote, and catch-up takes the batches from FindCodeword without their signature checks.
+	if lag := c.subscriptions.lagBlockCount; (lag > 1 || lag > 0 && !c.validation.hasRequired()) && c.reception.isOutpaced() {
+		return false
 	}
 	job := c.validation.pop()
 	if job != nil {

@@ -116,6 +116,12 @@ type BlockProposed struct {
 	Manifests   []protocol.Manifest
 }
 
+// BlockCertified reports a block that consensus has decided, before its batches are required.
+type BlockCertified struct {
+	Height   uint64
+	Manifest protocol.Manifest
+}
+
 // BlockApplied reports each block after the ledger has committed it, in order.
 type BlockApplied struct {
 	Height    uint64
@@ -153,6 +159,7 @@ func (e ObsoleteFound) applyTo(c *Core)        { c.finishSweep(e) }
 func (e BatchRequired) applyTo(c *Core)        { c.pulls.require(e) }
 func (e BatchReleased) applyTo(c *Core)        { c.pulls.release(e.Hash) }
 func (e BlockProposed) applyTo(c *Core)        { c.handleProposedBlock(e) }
+func (e BlockCertified) applyTo(c *Core)       { c.handleCertifiedBlock(e) }
 func (e BlockApplied) applyTo(c *Core)         { c.handleAppliedBlock(e) }
 func (e ValidatorsChanged) applyTo(c *Core)    { c.handleValidators(e) }
-func (e LagChanged) applyTo(c *Core)           { c.subscriptions.updateLag(e.BlockCount) }
+func (e LagChanged) applyTo(c *Core)           { c.handleLag(e.BlockCount) }

@@ -76,10 +76,36 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 	}
 }
 
+func (c *Core) handleCertifiedBlock(block BlockCertified) {
+	clear(c.certified)
+	for _, hash := range block.Manifest {
+		c.certified[hash] = true
+		c.reception.recordCertified(GetHashPrefix(hash))
+	}
+	c.chain.recordCertificate(c.now, block.Height)
+}
+
+func (c *Core) handleLag(blockCount uint64) {
+	c.subscriptions.updateLag(blockCount)
+	c.chain.recordCertificate(c.now, c.chain.head.Height+blockCount)
+}
+
+// IsCertified reports that the latest BlockCertified lists hash. A quorum has verified the signatures of that batch.
+func (c *Core) IsCertified(hash protocol.Hash) bool { return c.certified[hash] }
+
+// FindCodeword returns one that claims to be the batch with hash and has enough shards, but is not validated, or nil.
+func (c *Core) FindCodeword(hash protocol.Hash) Codeword {
+	if a := c.reception.unfinished[GetHashPrefix(hash)]; a != nil && a.state == stateValidating {
+		return a.codeword
+	}
+	return nil
+}
+
 func (c *Core) handleAppliedBlock(block BlockApplied) {
 	for _, hash := range block.Manifest {
 		c.pulls.resolve(BatchResolved{Hash: hash})
-		c.reception.releaseBatch(GetHashPrefix(hash))
+		c.reception.recordCertified(GetHashPrefix(hash))
+		c.reception.cancelBatch(GetHashPrefix(hash))
 		c.window.releaseBatch(GetHashPrefix(hash))
 	}
 	byteCount := 0

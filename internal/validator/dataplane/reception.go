@@ -56,7 +56,8 @@ type reception struct {
 	servedBytes table[protocol.FirmID, *rate.Limiter]
 	passedBytes table[protocol.ValidatorID, *rate.Limiter]
 	// echoedTime is the start of the latest own broadcast of which a relay has returned a shard.
-	echoedTime time.Duration
+	echoedTime    time.Duration
+	outpacedUntil time.Duration
 }
 
 type stuckBroadcasts struct {
@@ -192,8 +193,8 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		r.counters.RefusedShards++
 		return nil
 	}
-	// The sender ignores its window, or this validator is slower than a quorum. More of its batches would only expire.
-	if r.validation.hasWaitedSince(sender, r.now-r.stretchTimeout(r.capacity.getTargetDelay()+queueTarget)) {
+	// The sender ignores its window, so more of its batches would only expire. An outpaced validator would have to fetch them.
+	if !r.isOutpaced() && r.validation.hasWaitedSince(sender, r.now-r.stretchTimeout(r.capacity.getTargetDelay()+queueTarget)) {
 		r.counters.ShedShards++
 		return nil
 	}
@@ -306,6 +307,24 @@ func (r *reception) releaseBatch(hashPrefix uint64) {
 		r.finishAssembly(a, stateReleased)
 	}
 }
+
+// cancelBatch is releaseBatch for a batch that needs no validation either.
+func (r *reception) cancelBatch(hashPrefix uint64) {
+	if a := r.unfinished[hashPrefix]; a != nil && (a.state == stateCollecting || r.validation.cancel(a.job)) {
+		r.finishAssembly(a, stateReleased)
+	}
+}
+
+func (r *reception) recordCertified(hashPrefix uint64) {
+	if a := r.unfinished[hashPrefix]; a != nil && a.state == stateValidating && r.now-a.job.item.EnqueueTime > queueTarget {
+		r.outpacedUntil = r.now + lossTimeout + r.chain.head.RoundInterval
+		r.subscriptions.recordMiss()
+	}
+}
+
+// isOutpaced reports that a quorum has lately certified a batch that was waiting for a worker here. That wait is then
+// this validator's own shortage of CPU time, and no congestion of the network.
+func (r *reception) isOutpaced() bool { return r.now < r.outpacedUntil }
 
 func (r *reception) finishAssembly(a *assembly, state assemblyState) {
 	if a.state == stateCollecting {

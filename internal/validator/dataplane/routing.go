@@ -121,7 +121,11 @@ func (c *Core) maintainRouting() {
 	if c.isCongested() {
 		timeout *= 2
 	}
-	for _, s := range c.forwarder.takeOverdue(timeout, usualTime) {
+	var ownWait time.Duration
+	if c.reception.isOutpaced() {
+		ownWait = lossTimeout // It may see a forward's batch only with the block.
+	}
+	for _, s := range c.forwarder.takeOverdue(timeout+ownWait, usualTime+ownWait) {
 		c.queueSubmission(s)
 		c.counters.RetriedTransactions++
 	}

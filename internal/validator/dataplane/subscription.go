@@ -36,12 +36,14 @@ func (s *subscriptions) hasLease(id protocol.ValidatorID) bool {
 	return isListed
 }
 
+func (s *subscriptions) recordMiss() { s.missedUntil = s.now + s.chain.head.RoundInterval }
+
 func (s *subscriptions) updateLag(blockCount uint64) {
 	threshold := max(laggingBlockCount, uint64(minLag/s.chain.head.RoundInterval))
 	currentBlockCount := threshold / 3
 	s.lagBlockCount, s.isLagging = blockCount, blockCount >= threshold || s.isLagging && blockCount > currentBlockCount
 	if blockCount > currentBlockCount {
-		s.missedUntil = s.now + s.chain.head.RoundInterval
+		s.recordMiss()
 	}
 	switch {
 	case s.isUnsubscribed && blockCount <= 2*threshold:

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
@@ -42,6 +43,15 @@ func (v *validationQueue) remove(job *ValidateBatch) bool {
 	return isQueued
 }
 
+// cancel reports false for a job that has started.
+func (v *validationQueue) cancel(job *ValidateBatch) bool {
+	index := slices.Index(v.required, job)
+	if index >= 0 {
+		v.required = slices.Delete(v.required, index, index+1)
+	}
+	return index >= 0 || v.remove(job)
+}
+
 func (v *validationQueue) expedite(job *ValidateBatch) {
 	if v.remove(job) {
 		v.pushRequired(job)
@@ -54,7 +64,9 @@ func (v *validationQueue) hasWaitedSince(sender *peer, deadline time.Duration) b
 	return oldest != nil && oldest.EnqueueTime < deadline
 }
 
-func (v *validationQueue) getOldestTime() time.Duration { return v.queue.GetOldestTime() }
+func (v *validationQueue) getLongestWait(now time.Duration) time.Duration {
+	return now - min(v.queue.GetOldestTime(), now)
+}
 
 func (v *validationQueue) getByteCount() int { return v.queue.GetTotalCost() }
 

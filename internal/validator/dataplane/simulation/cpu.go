@@ -43,6 +43,8 @@ type host struct {
 	sorter   packetSorter
 	runnable []*thread
 	busyTime time.Duration
+	// coreTime is what one core gives it of a time slice.
+	coreTime time.Duration
 }
 
 func (s *simulator) scaleCost(cost time.Duration, count int) time.Duration {
@@ -100,9 +102,9 @@ func (h *host) scheduleThreads(coreCount float64) {
 		}
 	}
 	slices.SortStableFunc(h.runnable, func(a, b *thread) int { return cmp.Compare(a.remaining, b.remaining) })
-	capacity := time.Duration(float64(timeSlice) * coreCount)
+	capacity := time.Duration(float64(h.coreTime) * coreCount)
 	for index, t := range h.runnable {
-		t.granted = min(t.remaining, timeSlice, capacity/time.Duration(len(h.runnable)-index))
+		t.granted = min(t.remaining, h.coreTime, capacity/time.Duration(len(h.runnable)-index))
 		capacity -= t.granted
 		h.busyTime += t.granted
 	}

@@ -19,3 +19,17 @@ func TestWorkShrinksWhileTheCPUIsShort(t *testing.T) {
 		t.Errorf("violation of %s: blocks were %v apart, expected at most %v", CheckUsualLatency, gap, 3*roundInterval)
 	}
 }
+
+// The first host has four gateways, too little CPU time for their signature checks, and enough for the rest. Their clients
+// can use no other host.
+func TestValidatorsOnAStarvedHostFollowTheLedgerAndServeTheirClients(t *testing.T) {
+	t.Parallel()
+	scenario := newHaltScenario(*firstSeed, 32, 4000)
+	scenario.FirmCount, scenario.ValidatorsPerHost, scenario.CoresPerHost, scenario.CostFactor = 8, 4, 4, 3
+	scenario.StealShares, scenario.ReportsTimerDelay = []float64{0.58}, true
+	scenario.Phases[0].Duration, scenario.Faults = 40*time.Second, nil
+	result := runScenario(t, scenario)
+	if limit := 4 * roundInterval; result.UsualP99 > limit || result.LastLagTime > 0 {
+		t.Errorf("violation of %s: the p99 is %v and a validator lagged at %v, expected at most %v and no lag", CheckUsualLatency, result.UsualP99, result.LastLagTime, limit)
+	}
+}

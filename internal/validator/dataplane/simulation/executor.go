@@ -4,14 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// catchUpDelay is how long a validator tries to complete a certified block before it downloads it.
-const catchUpDelay = time.Second
 
 // candidate is a block that a validator builds, validates or applies, as in the executor of package node.
 type candidate struct {
@@ -26,9 +22,8 @@ type candidate struct {
 	// validation awaits its verdict since arrivalTime, unless it is nil.
 	validation  *consensus.ValidateBlock
 	arrivalTime time.Duration
-	// decision is nil until consensus has certified the block. Catch-up starts at catchUpTime.
-	decision    *consensus.ApplyBlock
-	catchUpTime time.Duration
+	// decision is nil until consensus has certified the block.
+	decision *consensus.ApplyBlock
 }
 
 // countTransfers omits a batch that was built in this step.
@@ -88,8 +83,9 @@ func (n *node) validateBlock(request consensus.ValidateBlock) {
 func (n *node) decideBlock(request consensus.ApplyBlock) {
 	n.decisions = append(n.decisions, request)
 	if !n.hasApplied(request.Block.Header.Height) {
+		n.handleEvent(dataplane.BlockCertified{Height: request.Block.Header.Height, Manifest: request.Block.Manifest})
 		c := n.obtainCandidate(request.Hash, &request.Block.Block, request.Holders)
-		c.decision, c.catchUpTime = &request, n.now+catchUpDelay
+		c.decision = &request
 	}
 }
 
@@ -106,9 +102,6 @@ func (n *node) resolveBatch(action dataplane.BatchResolved) {
 
 func (n *node) advanceCandidate(c *candidate) {
 	s, height := n.simulator, c.Header.Height
-	if c.decision != nil && n.now >= c.catchUpTime && !n.isBooting() && n.catchUp.GetTarget() < height {
-		n.handleCatchUpEvent(catchup.TargetRaised{Height: height, Hints: c.decision.Holders})
-	}
 	switch {
 	case c.validation != nil && (c.isExecuted || c.err != nil):
 		n.postConsensusEvent(consensus.BlockValidated{Hash: c.hash, Err: c.err, OmitsOverdueBatch: c.err == nil && n.omitsOverdueBatch(c)})

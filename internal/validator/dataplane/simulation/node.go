@@ -252,7 +252,7 @@ func (n *node) validateBatch(job *dataplane.ValidateBatch) {
 		b = n.simulator.batches[protocol.Hash(job.Encoded)]
 	}
 	cost := decodeCost
-	if !n.hasBatch(b) {
+	if !n.hasBatch(b) && !n.core.IsCertified(b.Hash) {
 		cost += signatureCost
 	}
 	n.startJob(n.simulator.scaleCost(cost, len(b.transfers))+n.simulator.scaleCost(objectCost, 1), func() {

@@ -42,6 +42,8 @@ type Scenario struct {
 	// ValidatorsPerHost validators share CoresPerHost cores, on which each unit cost takes CostFactor times as long.
 	ValidatorsPerHost        int
 	CoresPerHost, CostFactor float64
+	// StealShares has the share of time that each of the first hosts loses to other virtual machines.
+	StealShares []float64
 	// ReportsTimerDelay tells each Core how long a thread of its host waits for the CPU.
 	ReportsTimerDelay bool
 

@@ -73,7 +73,10 @@ func newSimulator(scenario Scenario) *simulator {
 		}
 	}
 	for range (s.ValidatorCount + s.ValidatorsPerHost - 1) / s.ValidatorsPerHost {
-		s.hosts = append(s.hosts, new(host))
+		s.hosts = append(s.hosts, &host{coreTime: timeSlice})
+	}
+	for index, share := range s.StealShares {
+		s.hosts[index].coreTime -= time.Duration(share * float64(timeSlice))
 	}
 	s.createFirms()
 	s.sortNodesByStake()
