@@ -220,7 +220,7 @@ func (c *Core) startJob() bool {
 		c.startBuild(c.cutBatch())
 		return true
 	}
-	// It is too late for a vote, and catch-up takes the batches from FindCodeword without their signature checks.
+	// It is too late for a vote, and catch-up takes the batches from FindValidation without their signature checks.
 	if lag := c.subscriptions.lagBlockCount; (lag > 1 || lag > 0 && !c.validation.hasRequired()) && c.reception.isOutpaced() {
 		return false
 	}

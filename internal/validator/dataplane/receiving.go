@@ -93,10 +93,10 @@ func (c *Core) handleLag(blockCount uint64) {
 // IsCertified reports that the latest BlockCertified lists hash. A quorum has verified the signatures of that batch.
 func (c *Core) IsCertified(hash protocol.Hash) bool { return c.certified[hash] }
 
-// FindCodeword returns one that claims to be the batch with hash and has enough shards, but is not validated, or nil.
-func (c *Core) FindCodeword(hash protocol.Hash) Codeword {
-	if a := c.reception.unfinished[GetHashPrefix(hash)]; a != nil && a.state == stateValidating {
-		return a.codeword
+// FindValidation returns the unfinished job of a broadcast that claims the prefix of hash, or nil. The caller may decode its Codeword.
+func (c *Core) FindValidation(hash protocol.Hash) *ValidateBatch {
+	if a := c.reception.unfinished[GetHashPrefix(hash)]; a != nil {
+		return a.job
 	}
 	return nil
 }

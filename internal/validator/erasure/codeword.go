@@ -26,7 +26,7 @@ var (
 	scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-// Codeword is the shards under one signed Merkle root. Verify may run concurrently with Decode.
+// Codeword is the shards under one signed Merkle root. Verify and Decode may run concurrently with Decode.
 type Codeword struct {
 	Header
 	network protocol.Network
@@ -35,6 +35,9 @@ type Codeword struct {
 	tree    merkleTree
 	data    []byte // the payload, padded to a whole number of shards
 	parity  []byte
+
+	decodeOnce sync.Once
+	decodeErr  error
 }
 
 // Encode returns the codeword of payload, and sets the Length and Signature of header. The codeword shares the
@@ -97,13 +100,15 @@ func (c *Codeword) Add(shard *Shard) bool {
 // Decode returns the payload, which the caller must not modify, or ErrNotCodeword. It needs CountDataShards
 // shards, and every such subset gives the same result. Afterwards only the data shards are held.
 func (c *Codeword) Decode() ([]byte, error) {
-	root, err := c.computeMissingShards()
-	c.parity = nil
-	if err != nil {
-		return nil, err
-	}
-	if root != c.root {
-		return nil, ErrNotCodeword
+	c.decodeOnce.Do(func() {
+		var root node
+		if root, c.decodeErr = c.computeMissingShards(); c.decodeErr == nil && root != c.root {
+			c.decodeErr = ErrNotCodeword
+		}
+		c.parity = nil
+	})
+	if c.decodeErr != nil {
+		return nil, c.decodeErr
 	}
 	return c.data[:c.Length:c.Length], nil
 }

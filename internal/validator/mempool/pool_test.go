@@ -171,6 +171,21 @@ func TestRequireRejectsInvalidAndUnavailableBatches(t *testing.T) {
 	})
 }
 
+// No quorum certifies a wrong signature, which here shows whether the check ran.
+func TestOnlyTheBatchesOfACertifiedBlockSkipTheirSignatureChecks(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		serveForgedBatch := func() protocol.Manifest {
+			return protocol.Manifest{c.serveBatch(encodeBatch(c.corruptSignature(c.signTransfer(0, time.Hour, 1))))}
+		}
+		certified, proposed := serveForgedBatch(), serveForgedBatch()
+		c.pools[0].OnCertificate(c.newBlock(certified))
+		require.NoError(t, c.requireBatches(0, certified, faultyID))
+		if err := c.requireBatches(0, proposed, faultyID); !errors.Is(err, dataplane.ErrInvalidBatch) {
+			t.Errorf("Require of an uncertified batch returned %v, expected ErrInvalidBatch", err)
+		}
+	})
+}
+
 func TestOperationIsAdmittedWhilePaymentsExhaustTheFirmsQuota(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		ingress := c.pools[1]

@@ -189,9 +189,7 @@ func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, 
 // applyCertifiedBlock applies a block that consensus decided.
 func (n *node) applyCertifiedBlock(ctx context.Context, request consensus.ApplyBlock) error {
 	height := request.Block.Header.Height
-	// Peers serve a batch by hash only while it is recent; catch-up serves it forever.
-	fallback := time.AfterFunc(time.Second, func() { n.syncer.RaiseTarget(height, request.Holders...) })
-	defer fallback.Stop()
+	n.pool.OnCertificate(&request.Block.Block)
 	heightContext := n.candidates.getContext(ctx, height)
 	execution, err := n.obtainExecution(heightContext, request.Hash, &request.Block.Block, request.Holders)
 	if err != nil {

@@ -94,7 +94,7 @@ func (n *node) performCatchUpAction(action catchup.Action) {
 	case catchup.LoadBatch:
 		n.startThread(0, func() {
 			checked := catchup.ObjectChecked{Task: action.Task}
-			if b := s.batches[action.Hash]; n.hasBatch(b) || n.core.FindCodeword(action.Hash) != nil {
+			if b := s.batches[action.Hash]; n.hasBatch(b) || n.core.FindValidation(action.Hash) != nil {
 				checked.IsValid, checked.Batch = true, b.toProtocol()
 			}
 			n.handleCatchUpEvent(checked)
