@@ -24,7 +24,7 @@ func (p *Pool) ReadReceivedBatch(hash protocol.Hash) []byte {
 	job := p.core.FindValidation(hash)
 	p.mutex.Unlock()
 	if job != nil {
-		if batch, err := p.decodeBatch(job); err == nil && batch.Hash == hash {
+		if batch, _, err := p.decodeBatch(job); err == nil && batch.Hash == hash {
 			return batch.Encoded
 		}
 	}

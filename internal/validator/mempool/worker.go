@@ -169,7 +169,7 @@ type checkedBatch struct {
 func (p *Pool) verifyBatches(batches []checkedBatch) {
 	itemLists := make([][]signature.Item, len(batches))
 	for index, checked := range batches {
-		if !p.config.Ledger.HasBatch(checked.batch.Hash) {
+		if p.needsVerification(checked.batch.Hash) {
 			itemLists[index] = p.listUnverifiedItems(checked)
 		}
 	}

@@ -143,7 +143,7 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 		GetStoredHeight: n.ledger.GetStoredHeight,
 		ReadBlock:       n.ledger.PeerReader.GetBlock,
 		ReadBatch:       n.ledger.PeerReader.ReadBatch,
-		GetLocalBatch:   func(hash protocol.Hash) []byte { return n.pool.ReadBatch(hash) },
+		GetLocalBatch:   func(hash protocol.Hash) []byte { return n.pool.ReadReceivedBatch(hash) },
 		VerifyBlock:     n.verifyDownloadedBlock,
 		ApplyBlock:      n.applyDownloadedBlock,
 		Logger:          n.logger,
