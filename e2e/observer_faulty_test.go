@@ -10,11 +10,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -27,6 +29,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 // requestWithKey makes one request with a client certificate for key.
@@ -212,4 +215,32 @@ func TestObserverResendsATransactionThatItsValidatorLost(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestObserversThatStopReadingDelayNoOtherRequest(t *testing.T) {
+	t.Parallel()
+	n := startDevnet(t, 1)
+	transfers := make([]protocol.Transfer, 12)
+	for index := range transfers {
+		transfers[index] = newTransfer(0, 1, 1)
+		transfers[index].Reference = make([]byte, 4000)
+	}
+	var height uint64
+	_, err := n.newSigningClient(0, protocol.RolePayment).SendAll(newContext(t), transfers, func(_ int, outcome client.Outcome) { height = outcome.Position.Height })
+	require.NoError(t, err)
+	validator, block := &observerProcess{network: n, url: n.urls[0]}, new(protocol.CertifiedBlock)
+	require.NoError(t, codec.Decode([]byte(validator.readPage(fmt.Sprintf("%s?kind=%d&key=%016x", api.ObjectPath, catchup.KindCertifiedBlock, height))), block))
+
+	// Each connection asks for 48 MB, which no socket buffers. There are more of them than the validator has workers.
+	request := fmt.Sprintf("GET %s?kind=%d&key=%016x%s HTTP/1.1\r\nHost: localhost\r\n\r\n", api.ObjectPath, catchup.KindCertifiedBatch, height, block.Manifest[0])
+	for range runtime.NumCPU() + 1 {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(n.urls[0], "http://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		go func() { _, _ = io.WriteString(connection, strings.Repeat(request, 1000)) }() // It ends with the connection.
+	}
+	for range 12 {
+		n.sendTransfer(0, 1)
+		require.NoError(t, validator.get("/v1/firms/0/feed", new(any)))
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet/cluster"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive/archivetest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -230,6 +233,26 @@ func TestEmptyObserverLoadsACheckpointAndThenTheHistory(t *testing.T) {
 	})
 	n.urls = append(n.urls, observer.url)
 	n.requirePositions(first, n.sendTransfer(0, 1))
+	n.verifyLedger()
+}
+
+func TestObserverMovesOldBlocksToItsArchive(t *testing.T) {
+	t.Parallel()
+	n := startDevnet(t, 1)
+	first := n.sendTransfer(0, 1)
+	observer := n.configureObserver("observer", n.urls[0])
+	observer.config.Archive = archivetest.NewConfig(t)
+	observer.config.Archive.LocalBlocks = 16
+	observer.startProcess().waitUntilReady()
+	floorPattern := regexp.MustCompile(`\ndovetail_history_floor_height (\d+)`)
+	waitUntil(t, func() error {
+		if floor, _ := strconv.ParseUint(floorPattern.FindStringSubmatch(observer.readPage("/metrics"))[1], 10, 64); floor < first.Position.Height {
+			return fmt.Errorf("the floor is %d, expected at least %d", floor, first.Position.Height)
+		}
+		return nil
+	})
+	n.urls = append(n.urls, observer.url)
+	n.requirePositions(first)
 	n.verifyLedger()
 }
 

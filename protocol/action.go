@@ -45,6 +45,8 @@ const (
 	// From protocol version 5.
 	ActionSetRoundInterval   // RoundIntervalMillis; governance
 	ActionSetInstantPayments // AnswersInstantPayments
+	ActionAddSupervisor      // Name, SupervisorKey; governance
+	ActionRemoveSupervisor   // SupervisorKey; governance
 )
 
 var actionTypeNames = []string{
@@ -56,12 +58,13 @@ var actionTypeNames = []string{
 	"set_encryption_key",
 	"set_settlement_agent", "remove_settlement_agent",
 	"set_allowance",
-	"set_round_interval", "set_instant_payments",
+	"set_round_interval", "set_instant_payments", "add_supervisor", "remove_supervisor",
 }
 
 // NeedsGovernance reports whether the action belongs in a Proposal rather than an Administration.
 func (t ActionType) NeedsGovernance() bool {
-	return t >= ActionAdmitFirm && t <= ActionSetBlockLimits || t >= ActionSetSettlementAgent && t <= ActionSetRoundInterval
+	return t >= ActionAdmitFirm && t <= ActionSetBlockLimits || t >= ActionSetSettlementAgent && t <= ActionSetRoundInterval ||
+		t == ActionAddSupervisor || t == ActionRemoveSupervisor
 }
 
 func (t ActionType) String() string { return formatEnum(actionTypeNames, t) }
@@ -100,8 +103,9 @@ type Action struct {
 	Agent         *SettlementAgent `json:"agent,omitzero"`
 	Allowance     Allowance        `json:"allowance,omitzero"`
 
-	RoundIntervalMillis    uint32 `json:"round_interval_ms,omitzero"`
-	AnswersInstantPayments bool   `json:"answers_instant_payments,omitzero"`
+	RoundIntervalMillis    uint32    `json:"round_interval_ms,omitzero"`
+	AnswersInstantPayments bool      `json:"answers_instant_payments,omitzero"`
+	SupervisorKey          PublicKey `json:"supervisor_key,omitzero"`
 }
 
 // Code implements codec.Message.
@@ -176,6 +180,11 @@ func (a *Action) Code(c *codec.Coder) {
 		codec.Uint32(c, &a.RoundIntervalMillis)
 	case ActionSetInstantPayments:
 		c.Bool(&a.AnswersInstantPayments)
+	case ActionAddSupervisor:
+		c.String("supervisor name", &a.Name, MaxNameBytes)
+		c.Fixed(a.SupervisorKey[:])
+	case ActionRemoveSupervisor:
+		c.Fixed(a.SupervisorKey[:])
 	default:
 		c.Fail(fmt.Errorf("unknown action type %d", uint8(a.Type)))
 	}

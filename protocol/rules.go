@@ -128,7 +128,7 @@ var rulesByVersion = []Rules{
 		StoresRefillAtChange:          true,
 	},
 	{
-		LastActionType:                ActionSetInstantPayments,
+		LastActionType:                ActionRemoveSupervisor,
 		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
 		BaseEntryLimit:                1 << 19, // 2 s of 250,000 transfers/s
 		ConsensusMessageFormat:        2,

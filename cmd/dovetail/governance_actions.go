@@ -34,7 +34,9 @@ const actionSyntax = `Each --action is one of the following. Amounts are in mino
   defund account=ID currency=XXX amount=N
   set_credit_limit account=ID currency=XXX amount=N
   set_settlement_agent currency=XXX firm=ID key=PAYMENT_PUBLIC_KEY max_amount=N daily_limit=N
-  remove_settlement_agent currency=XXX`
+  remove_settlement_agent currency=XXX
+  add_supervisor name=NAME key=PUBLIC_KEY
+  remove_supervisor key=PUBLIC_KEY`
 
 // registryCommandTimeout is the default of --timeout for governance and administration.
 const registryCommandTimeout = time.Minute
@@ -150,6 +152,11 @@ func parseAction(text string) (action protocol.Action, path string, err error) {
 		fields.Parse("daily_limit", &action.Agent.DailyLimit)
 	case protocol.ActionRemoveSettlementAgent:
 		fields.Parse("currency", &action.Currency)
+	case protocol.ActionAddSupervisor:
+		fields.Parse("name", &action.Name)
+		fields.Parse("key", &action.SupervisorKey)
+	case protocol.ActionRemoveSupervisor:
+		fields.Parse("key", &action.SupervisorKey)
 	case protocol.ActionSetAllowance:
 		fields.Parse("firm", &action.Firm)
 		fields.Parse("transfers_per_s", &action.Allowance.TransfersPerSecond)

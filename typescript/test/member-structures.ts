@@ -32,6 +32,8 @@ const actionTypes: Record<string, [number, Codec<unknown>]> = {
   remove_settlement_agent: [23, defineStruct({ currency })],
   set_allowance: [24, defineStruct({ firm: u16, allowance: defineStruct({ transfers_per_s: u32, burst: u32 }) })],
   set_round_interval: [25, defineStruct({ round_interval_ms: u32 })],
+  add_supervisor: [27, defineStruct({ name: defineString(64), supervisor_key: defineBytes(32) })],
+  remove_supervisor: [28, defineStruct({ supervisor_key: defineBytes(32) })],
 };
 
 export const action: Codec<Uint8Array> = {

@@ -78,6 +78,10 @@ func describeAction(action *protocol.Action) string {
 			agent.Firm, agent.Currency.String(), detailPrefix, agent.PublicKey, agent.MaxAmount, agent.DailyLimit)
 	case protocol.ActionRemoveSettlementAgent:
 		return fmt.Sprintf("Remove the settlement agent for %q", action.Currency.String())
+	case protocol.ActionAddSupervisor:
+		return fmt.Sprintf("Let the supervisor %q read every firm's accounts and transfers%skey %s", action.Name, detailPrefix, action.SupervisorKey)
+	case protocol.ActionRemoveSupervisor:
+		return fmt.Sprintf("Remove the supervisor with key %s", action.SupervisorKey)
 	default:
 		return fmt.Sprintf("%s, which is not a governance action", action.Type)
 	}

@@ -15,6 +15,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// supervisorFirm is no firm's ID. All supervisors together count as a member with it.
+const supervisorFirm = observerOwner - 1
+
 // caller is the authenticated origin of a request. If no flag is set, it is the public.
 type caller struct {
 	isOperator bool
@@ -30,8 +33,10 @@ type caller struct {
 func (c *caller) isPublic() bool { return !c.isOperator && !c.isMember && !c.isMonitor }
 
 func (c *caller) mayAccess(firm protocol.FirmID) bool {
-	return c.isOperator || (c.isMember && c.firm == firm)
+	return c.isOperator || c.isSupervisor() || (c.isMember && c.firm == firm)
 }
+
+func (c *caller) isSupervisor() bool { return c.isMember && c.firm == supervisorFirm }
 
 // requireFirm runs before any lookup, so its answer does not depend on what exists.
 func (c *caller) requireFirm(firm protocol.FirmID) error {
@@ -73,11 +78,14 @@ func findClientKey(socket *tls.Conn) (_ protocol.PublicKey, exists bool) {
 	return protocol.PublicKey{}, false
 }
 
-// findAccessFirm returns the firm whose access key is that of the client's certificate.
+// findAccessFirm returns the firm whose access key is that of the client's certificate, or supervisorFirm.
 func findAccessFirm(socket *tls.Conn, registry *ledger.Registry) (_ protocol.FirmID, isMember bool) {
 	key, exists := findClientKey(socket)
 	if !exists {
 		return 0, false
+	}
+	if registry.IsSupervisor(key) {
+		return supervisorFirm, true
 	}
 	firm, role, isKnown := registry.FindKey(key)
 	return firm, isKnown && role == protocol.RoleAccess
@@ -99,6 +107,8 @@ func ListDefaultOperators() []int { return []int{0, os.Geteuid()} }
 // a Prometheus server has its own user.
 func (c *call) checkCredential(route *route) error {
 	switch {
+	case c.isSupervisor() && !route.isRead():
+		return newProblem(wire.CodeForbidden, "a supervisor's key only reads")
 	case route.isPublic || !c.isPublic():
 		return nil
 	case c.connection.tls != nil:

@@ -75,7 +75,7 @@ func (v *Validators) downloadObject(parent context.Context, link *Link, request 
 	case response.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("the response has status %d", response.StatusCode)
 	case response.ContentLength < 1 || response.ContentLength > maxBytes:
-		return nil, fmt.Errorf("Content-Length is %d, expected 1 to %d", response.ContentLength, maxBytes)
+		return nil, fmt.Errorf("the Content-Length is %d, expected 1 to %d", response.ContentLength, maxBytes)
 	}
 	data := make([]byte, response.ContentLength)
 	if _, err := io.ReadFull(response.Body, data); err != nil {

@@ -164,24 +164,26 @@ func (v *Validators) ListPreferred() []Link {
 	return links
 }
 
-// listAnswering returns the validators that answer, with those that failed recently last.
+// listAnswering returns the validators that answer: the current ones first, and those that failed recently last.
 func (v *Validators) listAnswering() []Link {
-	var healthy, failed []Link
+	var current, stale, failed []Link
 	for _, link := range v.ListLinks() {
-		if link.Err == nil && link.hasFailedRecently() {
+		switch {
+		case link.Err != nil:
+		case link.hasFailedRecently():
 			failed = append(failed, link)
-		} else if link.Err == nil {
-			healthy = append(healthy, link)
+		case link.IsCurrent():
+			current = append(current, link)
+		default:
+			stale = append(stale, link)
 		}
 	}
-	return append(healthy, failed...)
+	return slices.Concat(current, stale, failed)
 }
 
 // Get decodes the first answer of a validator to the request for path into a new value.
 func Get[Value any](ctx context.Context, v *Validators, path string) (*Value, error) {
-	links := v.listAnswering()
-	// A validator that is not current describes its own fault rather than the network.
-	for _, link := range slices.Concat(slices.DeleteFunc(slices.Clone(links), func(link Link) bool { return !link.IsCurrent() }), links) {
+	for _, link := range v.listAnswering() {
 		requestContext, cancel := link.newRequestContext(ctx, reportTimeout)
 		value := new(Value)
 		err := v.endpoints[link.Index].Get(requestContext, path, nil, value)

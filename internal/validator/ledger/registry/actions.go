@@ -65,7 +65,7 @@ func (d *draft) openAccounts(action *protocol.Action) protocol.Result {
 func (d *draft) isKeyUsed(key []byte) bool {
 	isEqual := func(other []byte) bool { return bytes.Equal(other, key) }
 	if len(key) == len(protocol.PublicKey{}) {
-		if _, _, exists := d.registry.FindKey(protocol.PublicKey(key)); exists {
+		if _, _, exists := d.registry.FindKey(protocol.PublicKey(key)); exists || d.registry.IsSupervisor(protocol.PublicKey(key)) {
 			return true
 		}
 	}

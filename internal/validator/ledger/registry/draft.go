@@ -94,6 +94,8 @@ var actionFunctions = map[protocol.ActionType]func(*draft, *protocol.Action) pro
 	protocol.ActionSetAllowance:          (*draft).setAllowance,
 	protocol.ActionSetRoundInterval:      (*draft).setRoundInterval,
 	protocol.ActionSetInstantPayments:    (*draft).setInstantPayments,
+	protocol.ActionAddSupervisor:         (*draft).addSupervisor,
+	protocol.ActionRemoveSupervisor:      (*draft).removeSupervisor,
 }
 
 // applyActions returns the result of the first action that fails. The rules on the whole registry apply

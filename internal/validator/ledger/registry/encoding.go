@@ -21,7 +21,7 @@ const (
 // that precedes its first block.
 func (r *Registry) Code(c *codec.Coder) {
 	format := uint8(secondRegistryFormat)
-	if len(r.roundIntervalMillis) > 0 || slices.ContainsFunc(r.Firms, func(firm Firm) bool { return firm.AnswersInstantPayments }) {
+	if len(r.roundIntervalMillis) > 0 || len(r.Supervisors) > 0 || slices.ContainsFunc(r.Firms, func(firm Firm) bool { return firm.AnswersInstantPayments }) {
 		format = latestRegistryFormat
 	}
 	if codec.Uint8(c, &format); format < firstRegistryFormat || format > latestRegistryFormat {
@@ -80,4 +80,5 @@ func (r *Registry) Code(c *codec.Coder) {
 	for index := range r.Firms {
 		c.Bool(&r.Firms[index].AnswersInstantPayments)
 	}
+	codec.List(c, "supervisors", &r.Supervisors, protocol.MaxSupervisors, (*protocol.Supervisor).Code)
 }

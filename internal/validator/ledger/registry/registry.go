@@ -44,6 +44,7 @@ type Registry struct {
 	// GovernanceSequence is the Proposal.Sequence of the next proposal.
 	GovernanceSequence uint64
 	SettlementAgents   []protocol.SettlementAgent // in ascending currency order
+	Supervisors        []protocol.Supervisor      // in the order of their registration
 
 	// Version is the protocol version of the following block, which this release may not support.
 	Version             protocol.Version
