@@ -13,9 +13,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// maxCheckedRowsPerSecond covers whole blocks at 4,000 transfers/s. Of a larger block a random range is checked, because
-// a row's lookups cost as much as its execution.
-const maxCheckedRowsPerSecond = 5000
+// maxCheckedRowsPerSecond covers whole blocks at 4,000 transfers/s. Of a larger block a random range is checked. Fewer of its rows
+// are looked up, because that costs four reads for each, and the scrubs look up all.
+const maxCheckedRowsPerSecond, maxLookedUpRowsPerSecond = 5000, 500
 
 // balanceScrubPause precedes the first scrub of the balances, and each continuation.
 const balanceScrubPause = time.Minute
@@ -75,9 +75,7 @@ func (c *stateChecker) checkStoredBlock(record *statesync.Record) error {
 	if block.Hash != record.Hash || block.Timestamp != record.Timestamp || block.EndRow-block.FirstRow != uint64(len(record.Rows)) {
 		return c.lifecycle.ReportDivergence(fmt.Errorf("the row of block %d", record.Height))
 	}
-	maxCheckedRows := int(maxCheckedRowsPerSecond * c.getRoundInterval().Seconds())
-	skippedCount := rand.IntN(max(len(record.Rows)-maxCheckedRows, 0) + 1)
-	firstRow, checkedRows := block.FirstRow+uint64(skippedCount), record.Rows[skippedCount:min(len(record.Rows), skippedCount+maxCheckedRows)]
+	firstRow, checkedRows := c.sampleRows(block.FirstRow, record.Rows, maxCheckedRowsPerSecond)
 	rows, err := c.index.ReadEntryRows(firstRow, firstRow+uint64(len(checkedRows)))
 	if err != nil {
 		return err
@@ -90,6 +88,7 @@ func (c *stateChecker) checkStoredBlock(record *statesync.Record) error {
 		}
 	}
 	view, _ := c.heads.getView()
+	firstRow, checkedRows = c.sampleRows(firstRow, checkedRows, maxLookedUpRowsPerSecond)
 	if err := view.CheckLookups(record.Height, firstRow, checkedRows); err != nil {
 		return err
 	}
@@ -99,6 +98,13 @@ func (c *stateChecker) checkStoredBlock(record *statesync.Record) error {
 		}
 	}
 	return nil
+}
+
+// sampleRows returns a random range of rows, which start at firstRow, with at most a round's share of rowsPerSecond.
+func (c *stateChecker) sampleRows(firstRow uint64, rows []execution.Row, rowsPerSecond float64) (uint64, []execution.Row) {
+	count := min(len(rows), int(rowsPerSecond*c.getRoundInterval().Seconds()))
+	skippedCount := rand.IntN(len(rows) - count + 1)
+	return firstRow + uint64(skippedCount), rows[skippedCount:][:count]
 }
 
 // checkStoredCounter relies on a counter's only growing. It leaves other rows to checkStateTable.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
@@ -31,7 +32,7 @@ func (v *View) CheckLookups(height, firstRow uint64, rows []execution.Row) error
 			return x.reportDivergence(fmt.Errorf("the ID index lacks %s", row.ID))
 		}
 		for side, account := range row.Accounts {
-			if row.HasMovement(side) && !v.overlay[:len(layers)].FindBalance(x.HashAccount(account), account, execution.StoredBalance{}).Exists {
+			if row.HasMovement(side) && !hasBalance(layers, x.HashAccount(account), account) {
 				err = errors.Join(err, x.checkStoredBalance(account, row.Balances[side], NewCursor(rowNumber, side)))
 			}
 		}
@@ -42,13 +43,19 @@ func (v *View) CheckLookups(height, firstRow uint64, rows []execution.Row) error
 // CheckBalance reports damage unless the runs have the balance that account had after the rows before endRow, or that of a later
 // movement. It skips what a block in memory hides, and a different balance whose later postings may be released.
 func (v *View) CheckBalance(account protocol.AccountID, expected protocol.Amount, endRow uint64) error {
-	if v.overlay[:len(v.listUnflushedLayers())].FindBalance(v.index.HashAccount(account), account, execution.StoredBalance{}).Exists {
+	if hasBalance(v.listUnflushedLayers(), v.index.HashAccount(account), account) {
 		return nil
 	}
 	if err := v.index.checkStoredBalance(account, expected, NewCursor(endRow-1, execution.SideCredit)); !errors.Is(err, ErrReleased) {
 		return err
 	}
 	return nil
+}
+
+func hasBalance(layers []*layer, hash uint64, account protocol.AccountID) bool {
+	return slices.ContainsFunc(layers, func(source *layer) bool {
+		return source.filter.mayContain(hash) && source.balances.FindAddress(hash, account) != nil
+	})
 }
 
 func (x *Index) reportDivergence(cause error) error {

@@ -64,7 +64,11 @@ func listBalances(layers []*layer) []sortedruns.Record {
 	}
 	merged := &layers[0].balances
 	if len(layers) > 1 {
-		merged = new(hashtable.New[protocol.AccountID, protocol.Amount](len(layers) * len(merged.Entries) / 2))
+		maxAccountCount := 0
+		for _, source := range layers {
+			maxAccountCount += len(source.balances.Entries)
+		}
+		merged = new(hashtable.New[protocol.AccountID, protocol.Amount](maxAccountCount))
 		for _, source := range slices.Backward(layers) {
 			hashtable.MergeTable(merged, &source.balances, 0)
 		}

@@ -77,13 +77,14 @@ type run struct {
 	RunInfo
 	filter, pages  store.Table
 	residentFilter []byte // nil if the filter is read from the file
+	positions      positionTable
 }
 
 func newRun(info RunInfo, file vfs.File, path string) *run {
 	return &run{
-		RunInfo: info,
-		filter:  store.Table{File: file, Name: path, RowBytes: filterBlockBytes},
-		pages:   store.Table{File: file, Name: path, RowBytes: pageBytes, Offset: int64(info.FilterBlockCount) * filterBlockBytes},
+		RunInfo: info, positions: newPositionTable(&info),
+		filter: store.Table{File: file, Name: path, RowBytes: filterBlockBytes},
+		pages:  store.Table{File: file, Name: path, RowBytes: pageBytes, Offset: int64(info.FilterBlockCount) * filterBlockBytes},
 	}
 }
 
@@ -141,13 +142,16 @@ func (r *reader) readRecord(source *run, index uint64) (Record, error) {
 }
 
 // findLowerBound returns the number of records that are less than target. For uniform keys,
-// interpolation needs about three pages whatever the run's size, so a run has no page index in memory.
+// interpolation needs about three pages whatever the run's size, and about one after a prediction.
 func (r *reader) findLowerBound(source *run, target Record) (uint64, error) {
 	low, high := uint64(0), source.countPages()
 	lowKey, highKey := uint64(0), uint64(math.MaxUint64)
+	predictedIndex, isPredicted := source.positions.predictIndex(target.Key, source.RecordCount)
 	for step := 0; low < high; step++ {
 		index := low + (high-low)/2
-		if step < maxInterpolationSteps && lowKey < highKey {
+		if step == 0 && isPredicted {
+			index = min(high-1, predictedIndex/recordsPerPage)
+		} else if step < maxInterpolationSteps && lowKey < highKey {
 			index = min(high-1, low+uint64(float64(target.Key-lowKey)/float64(highKey-lowKey)*float64(high-low)))
 		}
 		if err := r.loadPage(source, index); err != nil {
@@ -177,6 +181,9 @@ func (r *reader) visitValues(source *run, start Record, visit func(uint64) bool)
 		return false, err
 	}
 	index, err := r.findLowerBound(source, start)
+	if err == nil {
+		source.positions.recordIndex(start.Key, source.RecordCount, index)
+	}
 	for ; err == nil && index < source.RecordCount; index++ {
 		var record Record
 		if record, err = r.readRecord(source, index); err != nil || record.Key != start.Key {

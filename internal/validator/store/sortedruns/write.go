@@ -98,6 +98,7 @@ func writeRecords(ctx context.Context, target *run, next func() (Record, bool, e
 		slot := pages.getRow(target.RecordCount / recordsPerPage)[target.RecordCount%recordsPerPage*recordBytes:]
 		binary.BigEndian.PutUint64(slot, record.Key)
 		binary.BigEndian.PutUint64(slot[8:], record.Value)
+		target.positions.recordIndex(record.Key, 0, target.RecordCount) // The first key of a bucket is near its start.
 		target.RecordCount++
 		target.MinValue, target.MaxValue = min(target.MinValue, record.Value), max(target.MaxValue, record.Value)
 		if target.FilterBlockCount > 0 {
