@@ -17,8 +17,8 @@ import (
 // are looked up, because that costs four reads for each, and the scrubs look up all.
 const maxCheckedRowsPerSecond, maxLookedUpRowsPerSecond = 5000, 500
 
-// balanceScrubPause precedes the first scrub of the balances, and each continuation.
-const balanceScrubPause = time.Minute
+// balanceScrubPause precedes the first scrub of the balances, and each continuation. balancePagePause limits it to about 2,000 a second.
+const balanceScrubPause, balancePagePause = time.Minute, 4 * time.Second
 
 // The scrub of the IDs starts after idScrubPause, and looks up idScrubRows a second, at two disk reads each.
 const (
@@ -124,7 +124,7 @@ func (c *stateChecker) checkStoredCounter(certified statetable.Row) error {
 func (c *stateChecker) runBalanceScrub() {
 	for pause := balanceScrubPause; c.lifecycle.sleep(pause); pause = scrubInterval {
 		// After an error, which is that of a state that was replaced, it continues in the next one.
-		for next := protocol.AccountID(0); c.checkStoredBalances(&next, time.Second) != nil && c.lifecycle.sleep(balanceScrubPause); {
+		for next := protocol.AccountID(0); c.checkStoredBalances(&next, balancePagePause) != nil && c.lifecycle.sleep(balanceScrubPause); {
 		}
 		for next := (statetable.Key{}); c.checkStateTable(&next, stateTableScrubPause) != nil && c.lifecycle.sleep(balanceScrubPause); {
 		}
