@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
@@ -35,7 +36,7 @@ func (c *Client) setWait(query url.Values, wait time.Duration) {
 	setUint(query, "wait_ms", uint64(min(min(wait, c.config.AttemptTimeout).Milliseconds(), MaxWaitMillis)))
 }
 
-// GetEnding returns the post, void or release that ended the reservation with key. The error is CodeNotFound if that is still
+// GetEnding returns the entry that ended the reservation or queued payment with key. The error is CodeNotFound if that is still
 // open after wait, which is at most Config.AttemptTimeout.
 func (c *Client) GetEnding(ctx context.Context, key protocol.TransferKey, wait time.Duration) (*TransferRecord, error) {
 	query := url.Values{}
@@ -49,19 +50,27 @@ var ErrNotReserved = errors.New("transfer is no reservation")
 // GetReservation returns the transfer of the reservation with key, which may have ended. Its errors are those of GetTransfer, and
 // ErrNotReserved, also for an ID that has no position yet.
 func (c *Client) GetReservation(ctx context.Context, key protocol.TransferKey) (*protocol.Transfer, error) {
+	return c.getPendingTransfer(ctx, key, ErrNotReserved, StatusReserved)
+}
+
+// getPendingTransfer returns statusErr unless the transfer with key has one of statuses.
+func (c *Client) getPendingTransfer(ctx context.Context, key protocol.TransferKey, statusErr error, statuses ...TransferStatus) (*protocol.Transfer, error) {
 	record, err := c.GetTransfer(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	if record.Status != StatusReserved || record.Transfer == nil {
-		return nil, fmt.Errorf("%w: %s of firm %d has status %s", ErrNotReserved, key.ID, key.Firm, record.Status)
+	if !slices.Contains(statuses, record.Status) || record.Transfer == nil {
+		return nil, fmt.Errorf("%w: %s of firm %d has status %s", statusErr, key.ID, key.Firm, record.Status)
 	}
 	return record.Transfer, nil
 }
 
-// WaitForEnding is GetEnding until ctx ends. It first calls GetReservation, so it does not wait for an ID that has no position.
+// ErrNoEnding reports an ID whose entry has started no pending transfer, or that has no position yet.
+var ErrNoEnding = errors.New("transfer is neither reserved nor queued")
+
+// WaitForEnding is GetEnding until ctx ends. It does not wait for an ID that has no position: that gives ErrNoEnding, or an error of GetTransfer.
 func (c *Client) WaitForEnding(ctx context.Context, key protocol.TransferKey) (*TransferRecord, error) {
-	if _, err := c.GetReservation(ctx, key); err != nil {
+	if _, err := c.getPendingTransfer(ctx, key, ErrNoEnding, StatusReserved, StatusQueued); err != nil {
 		return nil, err
 	}
 	for {
@@ -95,15 +104,23 @@ type ReservationQuery struct {
 // ListReservations returns one page of open reservations. Pages may be of different heights, and together have each reservation
 // that stays open meanwhile.
 func (c *Client) ListReservations(ctx context.Context, list ReservationQuery) (*ReservationPage, error) {
-	query := url.Values{"direction": {string(list.Direction)}}
-	if list.Cursor != "" {
-		query.Set("cursor", list.Cursor)
+	query := buildPendingValues(list.Cursor, list.Limit)
+	if list.Direction != "" {
+		query.Set("direction", string(list.Direction))
 	}
-	setUint(query, "limit", uint64(min(list.Limit, MaxPageLength)))
 	return getJSON(ctx, c, fmt.Sprintf("/v1/firms/%d/reservations", list.Firm), query, func(page *ReservationPage) uint64 { return page.Height })
 }
 
-// GetPendingFeed is GetFeed for the reservations from or to a firm, and their endings.
+func buildPendingValues(cursor string, limit int) url.Values {
+	query := url.Values{}
+	if cursor != "" {
+		query.Set("cursor", cursor)
+	}
+	setUint(query, "limit", uint64(min(limit, MaxPageLength)))
+	return query
+}
+
+// GetPendingFeed is GetFeed for the reservations from or to a firm, its queued payments, and their endings.
 func (c *Client) GetPendingFeed(ctx context.Context, feed FeedQuery) (*PendingFeedPage, error) {
 	return getJSON(ctx, c, fmt.Sprintf("/v1/firms/%d/pending-feed", feed.Firm), c.buildFeedValues(feed), func(page *PendingFeedPage) uint64 { return page.Height })
 }

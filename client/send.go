@@ -15,7 +15,7 @@ import (
 var errZeroID = errors.New("the ID is zero; store an ID from NewTransferID before sending")
 
 // Send signs one transfer, submits it and waits for its outcome. The error is nil only if the transfer
-// settled, or is a reservation or void that took effect. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
+// settled, or was reserved, voided, queued or cancelled. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
 // after any other error, this call moved no money.
 // Sending an ID again returns its first result. A settlement agent sends protocol.NewFunding and NewDefunding.
 // Concurrent calls share a signature, and no call's refusal or cancellation changes the outcome of another.
@@ -51,8 +51,8 @@ func validateTransfer(transfer *protocol.Transfer) error {
 	if transfer.Kind == protocol.TransferReturn || transfer.Kind == protocol.TransferLeg {
 		return fmt.Errorf("a transfer of kind %s needs SendReturn or SendGroup", transfer.Kind)
 	}
-	if transfer.Kind == protocol.TransferRelease {
-		return errors.New("only the ledger writes a transfer of kind release")
+	if transfer.Kind.IsLedgerEnding() {
+		return fmt.Errorf("only the ledger writes a transfer of kind %s", transfer.Kind)
 	}
 	return transfer.Validate()
 }
@@ -117,7 +117,7 @@ func (c *Client) newSendCall(transfers []protocol.Transfer, keepsOrder bool) *se
 		// A cancelled call's transfer may be signed after the call has returned.
 		added.byteCount, added.transfer.Reference = len(encoded), slices.Clone(transfer.Reference)
 		added.transfer.HashLock, added.transfer.Preimage = clonePointer(transfer.HashLock), clonePointer(transfer.Preimage)
-		added.transfer.Reservation = clonePointer(transfer.Reservation)
+		added.transfer.Reservation, added.transfer.QueuedPayment = clonePointer(transfer.Reservation), clonePointer(transfer.QueuedPayment)
 		target := byAccount[transfer.Debit]
 		if target == nil {
 			target = &sequence{call: call}

@@ -28,7 +28,7 @@ func (c *Client) GetReturnedAmount(ctx context.Context, key protocol.TransferKey
 type Return struct {
 	// ID is the return's own, in the firm that received the original.
 	ID protocol.TransferID
-	// Original may be the key of a reservation, whose post is then returned.
+	// Original may be the key of a reservation or queued payment, whose post or settlement is then returned.
 	Original protocol.TransferKey
 	// Amount 0 stands for the whole amount of the original, also after a partial return.
 	Amount    protocol.Amount
@@ -44,7 +44,7 @@ var ErrNotReturnable = errors.New("transfer cannot be returned")
 // An original that did not settle to this firm is CodeForbidden, CodeNotFound or ErrNotReturnable.
 func (c *Client) SignReturn(ctx context.Context, request Return) (*protocol.Transaction, error) {
 	proven, err := c.GetProof(ctx, request.Original)
-	if err == nil && proven.Entry.Result == protocol.ResultReserved {
+	if err == nil && proven.Entry.Result.IsPending() {
 		proven, err = c.GetEndingProof(ctx, request.Original)
 	}
 	if err != nil {

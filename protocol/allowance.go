@@ -38,9 +38,9 @@ func (t *Transaction) ComputeAllowanceCost(entryCount int) int {
 	return max(entryCount*t.GetKind().GetAllowanceCost(), len(t.Encoded)/bytesPerTransfer)
 }
 
-// GetAllowanceCost returns the cost of one entry. A reservation also pays for the release that the ledger may write.
+// GetAllowanceCost returns the cost of one entry. A reservation or queueable transfer also pays for the ending that the ledger may write.
 func (k TransferKind) GetAllowanceCost() int {
-	if k == TransferReservation {
+	if k == TransferReservation || k == TransferQueueable {
 		return 2
 	}
 	return 1

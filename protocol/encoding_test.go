@@ -87,6 +87,12 @@ func buildMessages() []codec.Message {
 		if kind != TransferPost {
 			proof.Transfer.Preimage = nil
 		}
+		if kind != TransferQueueable {
+			proof.Transfer.QueueUntil, proof.Transfer.Priority = 0, PriorityNormal
+		}
+		if kind != TransferCancellation {
+			proof.Transfer.QueuedPayment = nil
+		}
 		messages = append(messages, proof)
 	}
 	var actions []Action

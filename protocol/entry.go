@@ -56,6 +56,9 @@ const (
 	ResultDeadlineTooLate
 	ResultAmountMismatch
 	ResultWrongPreimage
+	ResultQueued
+	ResultCancelled
+	ResultUnknownQueuedPayment
 )
 
 var resultNames = []string{
@@ -66,12 +69,16 @@ var resultNames = []string{
 	"last_administration_key", "limit_exceeded", "invalid_action", "account_not_empty",
 	"unknown_original", "return_exceeds_original", "group_rejected", "agent_limit_exceeded",
 	"reserved", "voided", "timed_out", "unknown_reservation", "deadline_passed", "deadline_too_late", "amount_mismatch", "wrong_preimage",
+	"queued", "cancelled", "unknown_queued_payment",
 }
 
 // IsRejection reports whether an entry with this result has changed nothing, except that it has used its ID and an allowance.
 func (r Result) IsRejection() bool {
-	return r != ResultSettled && r != ResultReserved && r != ResultVoided && r != ResultTimedOut
+	return r != ResultSettled && !r.IsPending() && r != ResultVoided && r != ResultTimedOut && r != ResultCancelled
 }
+
+// IsPending reports whether an entry with this result has started a pending transfer, which exactly one later entry ends.
+func (r Result) IsPending() bool { return r == ResultReserved || r == ResultQueued }
 
 // formatEnum returns the name of an enumeration value; values count from 1.
 func formatEnum[T ~uint8](names []string, value T) string {

@@ -15,9 +15,9 @@ import (
 
 // Limits of pending transfers. They are consensus rules.
 const (
-	// MaxPendingMillis bounds the time from a reservation's block to its deadline.
+	// MaxPendingMillis bounds the time from a pending transfer's block to its deadline.
 	MaxPendingMillis = 31 * 24 * 60 * 60 * 1000
-	// MaxFirmReservations bounds the open reservations of one payer.
+	// MaxFirmReservations bounds the open reservations of one payer, and also its queued payments.
 	MaxFirmReservations = 1 << 20
 	// MaxLedgerEntries bounds the entries that the ledger itself writes in one block. They are a part of the block's entry limit.
 	MaxLedgerEntries = 1 << 14
@@ -55,12 +55,23 @@ func (k TransferKind) IsAnswer() bool { return k == TransferPost || k == Transfe
 
 // NeedsReservations reports whether a transfer of this kind needs Rules.AllowsReservations.
 func (k TransferKind) NeedsReservations() bool {
-	return k == TransferReservation || k.IsAnswer() || k == TransferRelease
+	return k == TransferReservation || k.IsAnswer() || k == TransferRelease || k.ConcernsQueue()
 }
+
+// IsSignedEnding reports whether a firm signs a transfer of this kind to end a pending transfer.
+func (k TransferKind) IsSignedEnding() bool { return k.IsAnswer() || k == TransferCancellation }
+
+// IsLedgerEnding reports whether only the ledger writes a transfer of this kind. It has the ID of the pending transfer that it ends.
+func (k TransferKind) IsLedgerEnding() bool {
+	return k == TransferRelease || k == TransferSettlement || k == TransferDiscard
+}
+
+// GetDeadline returns the last ledger time at which a reservation or queueable transfer can settle, and 0 for any other.
+func (t *Transfer) GetDeadline() Time { return cmp.Or(t.ReserveUntil, t.QueueUntil) }
 
 // GetPaymentKey returns the key under which the payer started the payment that t is, or that t ends. t must debit a firm's account.
 func (t *Transfer) GetPaymentKey() TransferKey {
-	return TransferKey{Firm: t.Debit.Firm(), ID: *cmp.Or(t.Reservation, &t.ID)}
+	return TransferKey{Firm: t.Debit.Firm(), ID: *cmp.Or(t.Reservation, t.QueuedPayment, &t.ID)}
 }
 
 // GetOwner returns the firm to which the ID of t belongs. t must not be of a settlement agent.
@@ -71,20 +82,31 @@ func (t *Transfer) GetOwner() FirmID {
 	return t.Debit.Firm()
 }
 
-// codeReservationFields codes the fields that follow a kind for which NeedsReservations holds.
-func (t *ExtendedTransfer) codeReservationFields(c *codec.Coder) {
-	if t.Kind == TransferReservation {
+// codePendingFields codes the fields that follow a kind for which NeedsReservations holds.
+func (t *ExtendedTransfer) codePendingFields(c *codec.Coder) {
+	switch t.Kind {
+	case TransferReservation:
 		codec.Uint64(c, &t.ReserveUntil)
 		codeOptionalHash(c, &t.HashLock)
-	}
-	if t.Kind.IsAnswer() {
-		reservation := cmp.Or(t.Reservation, new(TransferID))
-		if c.Fixed(reservation[:]); c.IsDecoding() {
-			t.Reservation = reservation
-		}
-	}
-	if t.Kind == TransferPost {
+	case TransferPost:
+		codeRequiredID(c, &t.Reservation)
 		codeOptionalHash(c, &t.Preimage)
+	case TransferVoid:
+		codeRequiredID(c, &t.Reservation)
+	case TransferQueueable:
+		codec.Uint64(c, &t.QueueUntil)
+		codec.Uint8(c, &t.Priority)
+	case TransferCancellation:
+		codeRequiredID(c, &t.QueuedPayment)
+	default:
+	}
+}
+
+// codeRequiredID encodes nil as the zero ID.
+func codeRequiredID(c *codec.Coder, field **TransferID) {
+	id := cmp.Or(*field, new(TransferID))
+	if c.Fixed(id[:]); c.IsDecoding() {
+		*field = id
 	}
 }
 
@@ -100,10 +122,10 @@ func (t *Transfer) validateReservationFields() error {
 		return errors.New("reservation must be set for kinds post and void, and for no other")
 	case t.Kind != TransferPost && t.Preimage != nil:
 		return errors.New("preimage needs kind post")
-	case t.Kind == TransferRelease && len(t.Reference) > 0:
-		return errors.New("a release has no reference")
+	case t.Kind.IsLedgerEnding() && len(t.Reference) > 0:
+		return fmt.Errorf("a %s has no reference", t.Kind)
 	}
-	return nil
+	return t.validateQueueFields()
 }
 
 // DeriveLedgerSalt returns the salt of the entry at position, which the ledger itself wrote. genesisSalt is that of the members'

@@ -75,7 +75,7 @@ func NewReturn(id TransferID, original *Transfer, amount Amount, reference []byt
 
 // IsReturnable reports whether a settled transfer of this kind can be the original of a return.
 func (k TransferKind) IsReturnable() bool {
-	return k == TransferPlain || k == TransferLeg || k == TransferPost
+	return k == TransferPlain || k == TransferLeg || k == TransferPost || k == TransferQueueable || k == TransferSettlement
 }
 
 func validateReturns(returns []Transfer, originals []OriginalProof) error {

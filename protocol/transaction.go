@@ -24,8 +24,9 @@ type Transfer struct {
 	Debit    AccountID  `json:"debit_account"`
 	Credit   AccountID  `json:"credit_account"`
 	Currency Currency   `json:"currency"`
-	// Kind follows Currency, whose padding it fills.
+	// Kind and the Priority of a queueable transfer follow Currency, whose padding they fill.
 	Kind      TransferKind `json:"kind,omitzero"`
+	Priority  Priority     `json:"priority,omitzero"`
 	Amount    Amount       `json:"amount"`
 	Reference []byte       `json:"reference,omitempty"`
 	// ReturnOf is the ID in the GetPaymentKey of a return's original, which belongs to the firm of Credit.
@@ -37,6 +38,10 @@ type Transfer struct {
 	// Reservation is the ID of the reservation that a post or void ends, which belongs to the firm of Debit.
 	Reservation *TransferID `json:"reservation,omitempty"`
 	Preimage    *Preimage   `json:"preimage,omitempty"`
+	// QueueUntil is the last ledger time at which a queueable transfer can settle.
+	QueueUntil Time `json:"queue_until_ms,omitzero"`
+	// QueuedPayment is the ID of the queued payment that a cancellation ends.
+	QueuedPayment *TransferID `json:"queued_payment,omitempty"`
 }
 
 // Code implements codec.Message for the fields of a plain transfer. ExtendedTransfer codes all of them.

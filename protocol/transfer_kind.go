@@ -16,18 +16,24 @@ type TransferKind uint8
 
 // Transfer kinds. Values are signed and hashed, so they never change.
 const (
-	TransferPlain       TransferKind = iota
-	TransferReturn                   // pays back a part or all of the transfer ReturnOf
-	TransferLeg                      // settles together with the other legs of Group, or not at all
-	TransferFunding                  // a settlement agent credits Credit; Debit is ExternalAccount
-	TransferDefunding                // a settlement agent debits Debit; Credit is ExternalAccount
-	TransferReservation              // makes Amount of Debit unavailable, until the firm of Credit answers or ReserveUntil passes
-	TransferPost                     // the firm of Credit settles Amount of Reservation, and releases the rest
-	TransferVoid                     // the firm of Credit releases Reservation, which has Amount
-	TransferRelease                  // the ledger itself releases the reservation with ID. No transaction has this kind
+	TransferPlain        TransferKind = iota
+	TransferReturn                    // pays back a part or all of the transfer ReturnOf
+	TransferLeg                       // settles together with the other legs of Group, or not at all
+	TransferFunding                   // a settlement agent credits Credit; Debit is ExternalAccount
+	TransferDefunding                 // a settlement agent debits Debit; Credit is ExternalAccount
+	TransferReservation               // makes Amount of Debit unavailable, until the firm of Credit answers or ReserveUntil passes
+	TransferPost                      // the firm of Credit settles Amount of Reservation, and releases the rest
+	TransferVoid                      // the firm of Credit releases Reservation, which has Amount
+	TransferRelease                   // the ledger itself releases the reservation with ID. No transaction has this kind
+	TransferQueueable                 // settles at once, or else waits in the queue of Debit until QueueUntil
+	TransferCancellation              // the firm of Debit removes QueuedPayment, which has Amount, from its queue
+	TransferSettlement                // the ledger itself settles the queued payment with ID. No transaction has this kind
+	TransferDiscard                   // the ledger itself removes the queued payment with ID. No transaction has this kind
 )
 
-var transferKindNames = []string{"return", "leg", "funding", "defunding", "reservation", "post", "void", "release"}
+var transferKindNames = []string{
+	"return", "leg", "funding", "defunding", "reservation", "post", "void", "release", "queueable", "cancellation", "settlement", "discard",
+}
 
 func (k TransferKind) String() string {
 	if k == TransferPlain {
@@ -68,18 +74,15 @@ func (t *ExtendedTransfer) Code(c *codec.Coder) {
 	codec.Uint8(c, &t.Kind)
 	switch t.Kind {
 	case TransferReturn:
-		original := cmp.Or(t.ReturnOf, new(TransferID))
-		if c.Fixed(original[:]); c.IsDecoding() {
-			t.ReturnOf = original
-		}
+		codeRequiredID(c, &t.ReturnOf)
 	case TransferLeg:
 		link := cmp.Or(t.Group, new(GroupLink))
 		if link.Code(c); c.IsDecoding() {
 			t.Group = link
 		}
 	case TransferFunding, TransferDefunding:
-	case TransferReservation, TransferPost, TransferVoid, TransferRelease:
-		t.codeReservationFields(c)
+	case TransferReservation, TransferPost, TransferVoid, TransferRelease, TransferQueueable, TransferCancellation, TransferSettlement, TransferDiscard:
+		t.codePendingFields(c)
 	default:
 		c.Fail(fmt.Errorf("transfer kind is %d, expected 1 to %d", uint8(t.Kind), len(transferKindNames)))
 	}
@@ -142,8 +145,8 @@ func (t *Transaction) codeExtendedBody(c *codec.Coder) {
 // validateKinds checks the rules that concern all transfers of the transaction together.
 func (t *Transaction) validateKinds(network Network) error {
 	kind := t.GetKind()
-	if kind == TransferRelease {
-		return errors.New("only the ledger writes a transfer of kind release")
+	if kind.IsLedgerEnding() {
+		return fmt.Errorf("only the ledger writes a transfer of kind %s", kind)
 	}
 	for index := range t.Transfers {
 		if other := t.Transfers[index].Kind; !kind.CanShareTransaction(other) {

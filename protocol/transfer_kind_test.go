@@ -56,7 +56,7 @@ func TestInvalidExtendedTransactionsAreNeitherSignedNorParsed(t *testing.T) {
 		{"funding debits F3-1", buildFundingTransaction, func(t *Transaction) { t.Transfers[0].Debit = NewAccountID(3, 1) }},
 		{"defunding credits F3-1", buildFundingTransaction, func(t *Transaction) { t.Transfers[1].Credit = NewAccountID(3, 1) }},
 		{"has one currency", buildFundingTransaction, func(t *Transaction) { t.Transfers[1].Currency[0]++ }},
-		{"transfer kind is 9", buildFundingTransaction, func(t *Transaction) { t.Transfers[1].Kind = 9 }},
+		{"transfer kind is 99", buildFundingTransaction, func(t *Transaction) { t.Transfers[1].Kind = 99 }},
 	} {
 		require.Value(ParseTransaction(testNetwork, signTransaction(t, test.build()).Encoded))
 		transaction := test.build()

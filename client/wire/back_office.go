@@ -49,6 +49,12 @@ func (t Total) Add(amount protocol.Amount) Total {
 	return Total{sum}
 }
 
+// AddTotal returns t + other.
+func (t Total) AddTotal(other Total) Total {
+	sum := t.Int()
+	return Total{sum.Add(sum, other.Int())}
+}
+
 // Int returns a copy of the value.
 func (t Total) Int() *big.Int { return t.Add(0).value }
 

@@ -30,8 +30,17 @@ type ReservationPage struct {
 	Reservations []Reservation `json:"reservations"`
 }
 
-// PendingFeedPage is the response of GET /v1/firms/{firm}/pending-feed: the entries that started or ended a pending transfer from or to
-// the firm, in position order.
+// QueuedPayment is a payment that waits in the queue of its debit account.
+type QueuedPayment = Reservation
+
+// QueuePage is the response of GET /v1/firms/{firm}/queue. All its payments were queued after the block at Height.
+type QueuePage struct {
+	ReservationHead
+	Payments []QueuedPayment `json:"payments"`
+}
+
+// PendingFeedPage is the response of GET /v1/firms/{firm}/pending-feed: the entries that started or ended a pending transfer from the firm or a
+// reservation to it, in position order.
 type PendingFeedPage struct {
 	Checkpoint
 	Transfers []TransferRecord `json:"transfers"`

@@ -59,8 +59,12 @@ const (
 	StatusReserved TransferStatus = "reserved"
 	// StatusVoided is that of the payee's void, and of the ledger's release of a suspended firm's reservation.
 	StatusVoided TransferStatus = "voided"
-	// StatusTimedOut is that of the ledger's release after a deadline.
+	// StatusTimedOut is that of the ledger's release or discard after a deadline.
 	StatusTimedOut TransferStatus = "timed_out"
+	// StatusQueued is final for the queued payment's own entry. A later entry with StatusSettled, StatusCancelled or StatusTimedOut ends it.
+	StatusQueued TransferStatus = "queued"
+	// StatusCancelled is that of the payer's cancellation, and of the ledger's discard of a payment whose key is revoked.
+	StatusCancelled TransferStatus = "cancelled"
 	// StatusRejected is final: the transfer has a certified position, and Result says why it had no effect.
 	StatusRejected TransferStatus = "rejected"
 	// StatusExpired means that the signed transaction will never give the transfer a position.
@@ -121,8 +125,11 @@ func GetResultStatus(result protocol.Result) TransferStatus {
 
 // HasEffect reports whether a transfer with this status has a position and was not rejected.
 func (s TransferStatus) HasEffect() bool {
-	return s == StatusSettled || s == StatusReserved || s == StatusVoided || s == StatusTimedOut
+	return s == StatusSettled || s.HasEnding() || s == StatusVoided || s == StatusTimedOut || s == StatusCancelled
 }
+
+// HasEnding reports whether a transfer with this status has started a pending transfer, which exactly one later entry ends.
+func (s TransferStatus) HasEnding() bool { return s == StatusReserved || s == StatusQueued }
 
 // Key returns the ledger-wide key of the transfer.
 func (o *Outcome) Key() protocol.TransferKey { return protocol.TransferKey{Firm: o.Firm, ID: o.ID} }

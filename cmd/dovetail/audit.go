@@ -37,7 +37,7 @@ type auditReport struct {
 	StateHash    protocol.Hash        `json:"state_hash"`
 	ResultCounts map[string]uint64    `json:"result_counts"`
 	Balances     []replay.FirmBalance `json:"balances"`
-	// Accounts has those of --firm whose balance or reserved amount is not 0.
+	// Accounts has those of --firm whose balance, reserved or queued amount is not 0.
 	Accounts []replay.AccountBalance `json:"accounts,omitempty"`
 	Failure  *verifyFailure          `json:"failure,omitempty"`
 }
@@ -141,7 +141,7 @@ func (r *auditReport) writeText(output io.Writer) {
 	}
 	rows := []string{"FIRM\tBALANCE"}
 	for _, total := range r.Balances {
-		rows = append(rows, fmt.Sprintf("%d\t%s", total.Firm, formatAuditedBalance(total.Balance, total.Reserved, total.Currency)))
+		rows = append(rows, fmt.Sprintf("%d\t%s", total.Firm, formatAuditedBalance(total.Balance, total.Reserved, total.Queued, total.Currency)))
 	}
 	fmt.Fprintln(output)
 	if cli.WriteTable(output, rows); len(r.Accounts) == 0 {
@@ -149,16 +149,19 @@ func (r *auditReport) writeText(output io.Writer) {
 	}
 	rows = []string{"ACCOUNT\tBALANCE"}
 	for _, account := range r.Accounts {
-		rows = append(rows, fmt.Sprintf("%s\t%s", account.ID, formatAuditedBalance(client.Total{}.Add(account.Balance), client.Total{}.Add(account.Reserved), account.Currency)))
+		rows = append(rows, fmt.Sprintf("%s\t%s", account.ID, formatAuditedBalance(client.Total{}.Add(account.Balance), client.Total{}.Add(account.Reserved), account.Queued, account.Currency)))
 	}
 	fmt.Fprintln(output)
 	cli.WriteTable(output, rows)
 }
 
-func formatAuditedBalance(balance, reserved client.Total, currency protocol.Currency) string {
+func formatAuditedBalance(balance, reserved, queued client.Total, currency protocol.Currency) string {
 	text := money.FormatMoney(balance.Int(), currency)
 	if reserved.Int().Sign() > 0 {
 		text += ", with " + money.FormatMoney(reserved.Int(), currency) + " reserved"
+	}
+	if queued.Int().Sign() > 0 {
+		text += ", with " + money.FormatMoney(queued.Int(), currency) + " queued"
 	}
 	return text
 }

@@ -23,6 +23,7 @@ func newRootCommand() *cobra.Command {
 		newConnectorCommand(),
 		newTransferCommand(),
 		newReservationCommand(),
+		newQueueCommand(),
 		newGroupCommand(),
 		newAgentCommand(),
 		newAccountCommand(),

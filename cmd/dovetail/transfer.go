@@ -66,7 +66,7 @@ func describePayment(transfer *protocol.Transfer) string {
 		text += fmt.Sprintf(" as a return of %s", transfer.ReturnOf)
 	}
 	if transfer.Kind.NeedsReservations() {
-		text += describeReservationStep(transfer)
+		text += describePendingStep(transfer)
 	}
 	if link := transfer.Group; link != nil {
 		text += fmt.Sprintf(" as leg %d of %d in group %s", link.LegIndex, link.LegCount, link.Hash)
@@ -102,8 +102,12 @@ time past the expiry of every transaction that was signed for the ID.`,
 			}
 			encryption.newReader(ctx, command, &connection, ledger, key.Firm).decrypt(record.Transfer)
 			// The record is final, and is shown also by a validator that cannot show its head.
-			var returnedText string
-			if record.Status == client.StatusSettled && record.Transfer != nil && record.Transfer.Kind.IsReturnable() && !cli.IsJSON(command) {
+			var returnedText, endingText string
+			last := record
+			if record.Status.HasEnding() && !cli.IsJSON(command) {
+				last, endingText = describeEnding(ctx, ledger, record)
+			}
+			if last.Status == client.StatusSettled && last.Transfer != nil && last.Transfer.Kind.IsReturnable() && !cli.IsJSON(command) {
 				if returned, err := ledger.GetReturnedAmount(ctx, key); err != nil {
 					returnedText = fmt.Sprint("unknown: ", err)
 				} else if returned.Amount > 0 {
@@ -111,7 +115,10 @@ time past the expiry of every transaction that was signed for the ID.`,
 				}
 			}
 			return cli.Print(command, record, func(output io.Writer) {
-				if writeTransferRecord(output, record); returnedText != "" {
+				if writeTransferRecord(output, record); endingText != "" {
+					fmt.Fprintf(output, "ending     %s\n", endingText)
+				}
+				if returnedText != "" {
 					fmt.Fprintf(output, "returned   %s\n", returnedText)
 				}
 			})
@@ -176,8 +183,8 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 				return fmt.Errorf("the validator returned an invalid receipt: %w", err)
 			}
 			entry := &receipt.Entry
-			provenKey, provesEnding := protocol.TransferKey{Firm: entry.Firm, ID: entry.Transfer.ID}, entry.Transfer.Kind == protocol.TransferRelease
-			if isEnding && entry.Transfer.Kind.IsAnswer() && !entry.Result.IsRejection() {
+			provenKey, provesEnding := protocol.TransferKey{Firm: entry.Firm, ID: entry.Transfer.ID}, entry.Transfer.Kind.IsLedgerEnding()
+			if isEnding && entry.Transfer.Kind.IsSignedEnding() && !entry.Result.IsRejection() {
 				provenKey, provesEnding = entry.Transfer.GetPaymentKey(), true
 			}
 			if provenKey != key || provesEnding != isEnding {
@@ -201,7 +208,7 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 	connection.AddFlags(command)
 	addFirmFlag(command, &key.Firm, "`ID` of the paying firm: 3 for account F3-1042")
 	command.Flags().Uint64Var(&trustedHeight, "checkpoint", 0, "`height` of the verifier's state file; adds the proof that its 'verify receipt --state' may need")
-	command.Flags().BoolVar(&isEnding, "ending", false, "prove the post, void or release that ended the reservation with this ID")
+	command.Flags().BoolVar(&isEnding, "ending", false, "prove the entry that ended the reservation or queued payment with this ID")
 	command.Flags().StringVar(&outputFile, "out", "", "new `file` for the receipt (default: standard output)")
 	return command
 }

@@ -46,7 +46,7 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 	}
 	record, err := queryLedger(command, &o.connection, func(ledger *client.Client, ctx context.Context) (*client.TransferRecord, error) {
 		record, err := ledger.GetTransfer(ctx, key)
-		if err == nil && record.Status == client.StatusReserved {
+		if err == nil && record.Status.HasEnding() {
 			record, err = ledger.GetEnding(ctx, key, 0)
 		}
 		if err == nil && record.Status == client.StatusPending {

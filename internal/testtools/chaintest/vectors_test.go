@@ -35,7 +35,7 @@ func encodeHex(message codec.Message) string { return hex.EncodeToString(codec.E
 // TestVectorsAreCurrent fails on any change to an encoding, digest or rule that the vectors cover.
 func TestVectorsAreCurrent(t *testing.T) {
 	actual := formatVectors(slices.Concat(buildVectors(NewSampleLedger()), buildUpgradeVectors(NewUpgradedLedger()), buildSettlementVectors(NewUpgradedLedger()), buildHistoryVectors(NewHistoryLedger()),
-		buildVersion4Vectors(NewVersion4Ledger()), buildVersion5Vectors(NewVersion5Ledger())))
+		buildVersion4Vectors(NewVersion4Ledger()), buildVersion5Vectors(NewVersion5Ledger()), buildPendingVectors(NewVersion5Ledger())))
 	if *shouldUpdate {
 		if err := os.WriteFile(vectorsPath, actual, 0o644); err != nil {
 			t.Fatal(err)
@@ -71,13 +71,15 @@ func TestPublishedCasesHaveTheirStatedOutcome(t *testing.T) {
 		Version5Chain        []verify.Record `json:"version_5_chain"`
 		Version5ChainCases   []ChainCase     `json:"version_5_chain_cases"`
 		Version5ReceiptCases []ReceiptCase   `json:"version_5_receipt_cases"`
+
+		PendingReceiptCases []ReceiptCase `json:"pending_receipt_cases"`
 	}
 	if err := json.Unmarshal(require.Value(os.ReadFile(vectorsPath)), &vectors); err != nil || len(vectors.ChainCases) == 0 || len(vectors.ReceiptCases) == 0 {
 		t.Fatalf("no cases in %s: %v", vectorsPath, err)
 	}
 	vectors.Chain = slices.Concat(vectors.Chain, vectors.UpgradeChain, vectors.HistoryChain, vectors.Version4Chain, vectors.Version5Chain)
 	vectors.ChainCases = slices.Concat(vectors.ChainCases, vectors.UpgradeChainCases, vectors.HistoryChainCases, vectors.Version4ChainCases, vectors.Version5ChainCases)
-	vectors.ReceiptCases = slices.Concat(vectors.ReceiptCases, vectors.UpgradeReceiptCases, vectors.SettlementReceiptCases, vectors.HistoryReceiptCases, vectors.Version4ReceiptCases, vectors.Version5ReceiptCases)
+	vectors.ReceiptCases = slices.Concat(vectors.ReceiptCases, vectors.UpgradeReceiptCases, vectors.SettlementReceiptCases, vectors.HistoryReceiptCases, vectors.Version4ReceiptCases, vectors.Version5ReceiptCases, vectors.PendingReceiptCases)
 	checkOutcome := func(name string, err error, expected verify.Cause) {
 		if verify.GetCause(err) != expected || (err == nil) != (expected == "") {
 			t.Errorf("%s: error is %v, expected cause %q", name, err, expected)

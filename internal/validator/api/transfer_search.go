@@ -56,7 +56,11 @@ func (s *Server) searchTransfers(c *call) error {
 			return err
 		}
 		readCount++
-		if key.Firm == firm || isCreditOf(entry, firm) {
+		isListed, err := s.concernsFirm(c, entry, firm)
+		if err != nil {
+			return err
+		}
+		if isListed {
 			response.Transfers = append(response.Transfers, *convertEntry(entry))
 		}
 	}
@@ -66,6 +70,15 @@ func (s *Server) searchTransfers(c *call) error {
 	return c.writeJSON(http.StatusOK, &response)
 }
 
-func isCreditOf(entry *ledger.Entry, firm protocol.FirmID) bool {
-	return entry.Transfer != nil && (entry.Result == protocol.ResultSettled || entry.Result == protocol.ResultReserved) && entry.Transfer.Credit.Firm() == firm
+// concernsFirm reports whether firm has sent entry, or is the payee of a transfer that is reserved or has settled.
+func (s *Server) concernsFirm(c *call, entry *ledger.Entry, firm protocol.FirmID) (bool, error) {
+	switch {
+	case entry.Key.Firm == firm:
+		return true, nil
+	case entry.Transfer == nil || entry.Transfer.Credit.Firm() != firm:
+		return false, nil
+	case entry.Result == protocol.ResultQueued:
+		return s.hasSettledLater(c, entry)
+	}
+	return entry.Result == protocol.ResultSettled || entry.Result == protocol.ResultReserved, nil
 }

@@ -28,21 +28,28 @@ func convertEntry(entry *ledger.Entry) *wire.TransferRecord {
 	}
 }
 
-// mayRead reports whether the caller is the entry's firm, or has an account of an entry that was not rejected.
-func (c *caller) mayRead(entry *ledger.Entry) bool {
-	if c.mayAccess(entry.GetOwner()) {
-		return true
+// mayRead reports whether the caller is the entry's firm, or has an account of an entry that was not rejected. The payee of a queued
+// payment sees nothing of it unless it has settled.
+func (s *Server) mayRead(c *call, entry *ledger.Entry) (bool, error) {
+	switch transfer := entry.Transfer; {
+	case c.mayAccess(entry.GetOwner()):
+		return true, nil
+	case transfer == nil || entry.Result.IsRejection() || !c.mayAccess(transfer.Credit.Firm()) && !c.mayAccess(transfer.Debit.Firm()):
+		return false, nil
+	case transfer.Kind.ConcernsQueue() && entry.Result != protocol.ResultSettled:
+		return s.hasSettledLater(c, entry)
 	}
-	if entry.Transfer == nil || entry.Result.IsRejection() {
-		return false
-	}
-	return c.mayAccess(entry.Transfer.Credit.Firm()) || c.mayAccess(entry.Transfer.Debit.Firm())
+	return true, nil
 }
 
 // findEntry is ledger.GetEntry for the caller. Its refusal of another firm's ID does not show whether that ID is used.
 func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
 	entry, head, err := s.readEntry(c, key)
-	if err == nil && c.mayRead(entry) || c.mayAccess(key.Firm) {
+	isReadable := c.mayAccess(key.Firm)
+	if err == nil {
+		isReadable, err = s.mayRead(c, entry)
+	}
+	if isReadable {
 		return entry, head, err
 	}
 	if err := s.concealLookup(c, key, err); err != nil {
@@ -111,7 +118,9 @@ func (s *Server) getEntry(c *call) error {
 	if err != nil {
 		return err
 	}
-	if !c.mayRead(entry) {
+	if isReadable, err := s.mayRead(c, entry); err != nil {
+		return err
+	} else if !isReadable {
 		return newProblem(wire.CodeForbidden, "the credential of firm %d gives no access to this entry", c.firm)
 	}
 	return c.writeJSON(http.StatusOK, convertEntry(entry))
@@ -123,8 +132,8 @@ func (s *Server) getReturnedAmount(c *call) error {
 	if err != nil {
 		return err
 	}
-	if entry.Result == protocol.ResultReserved {
-		// Returns are of the post. An open reservation has none at the head of this lookup.
+	if entry.Result.IsPending() {
+		// Returns are of the post or settlement. An open transfer has none at the head of this lookup.
 		var head *ledger.Head
 		if entry, head, err = s.readEnding(c, entry.Key); errors.Is(err, ledger.ErrNotFound) {
 			return c.writeJSON(http.StatusOK, &wire.ReturnedAmount{Height: head.Header.Height})

@@ -82,6 +82,9 @@ func (a *Archiver) readLocalBlock(_ context.Context, height uint64) (*history.Bl
 		if err := completeRow(row, content[:min(len(content), int(row.Content.Length))]); err != nil {
 			return nil, a.lifecycle.ReportDivergence(fmt.Errorf("a row of block %d: %w", height, err))
 		}
+		if row.Kind == execution.KindSettlementMovement && rowIndex > 0 {
+			row.Accounts = stored[rowIndex-1].GetEndingAccounts()
+		}
 	}
 	if rowsHash := index.HashRows(a.network, block.Rows); blockRow.RowsHash == (protocol.Hash{}) {
 		return block, a.saveRowsHash(height, rowsHash)

@@ -17,6 +17,8 @@ import (
 
 var openReservationsFlag = flag.Int("open-reservations", 0, "reservations that stay open during BenchmarkReservations")
 
+var queuedPaymentsFlag = flag.Int("queued-payments", 0, "payments that stay queued during BenchmarkReservations")
+
 // reservationLoad builds blocks of one transfer for each transaction, from uniformly chosen accounts.
 type reservationLoad struct {
 	*fixture
@@ -77,8 +79,9 @@ func BenchmarkReservations(b *testing.B) {
 			for range *openReservationsFlag / *blockTransfersFlag {
 				l.commitBatches(l.buildBatches(l.generateBlock(1_000_000, false))...)
 			}
-			// This leaves the writes and merges of the open reservations out of the measurement.
-			l.CommitUntil(200)
+			l.queuePayments(*queuedPaymentsFlag)
+			// This leaves the writes and merges of the open pending transfers out of the measurement.
+			l.CommitUntil(400)
 			require.NoError(b, l.checkpoints.WaitForStates(b.Context()))
 			l.reference = make([]byte, benchmarkReferenceBytes)
 			excludedCPU := readCPUTime()

@@ -10,6 +10,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -31,9 +32,9 @@ func (f *fixture) readPendingFeed(firm protocol.FirmID) (entries []*Entry) {
 	return entries
 }
 
-// requireEndings checks each ending of the model, its proof, and that the feeds of both firms, and no other, have it once after its
-// reservation.
-func (f *fixture) requireEndings(m *ledgertest.ReservationModel) {
+// requireEndings checks each ending of the model, its proof, and that the feeds of the payer, of the payee of a reservation, and no other, have it
+// once after its start.
+func (f *fixture) requireEndings(m *ledgertest.PendingModel) {
 	f.T.Helper()
 	kinds := make(map[protocol.TransferKey]map[protocol.FirmID]string)
 	for firm := range protocol.FirmID(ledgertest.FirmCount) {
@@ -59,12 +60,16 @@ func (f *fixture) requireEndings(m *ledgertest.ReservationModel) {
 		}
 		reservation, _, err := f.GetEntry(key)
 		require.NoError(f.T, err)
-		sequence, original, proof := "reservation "+ending.Transfer.Kind.String()+" ", reservation.Transfer, require.Value(f.GetEndingProof(key))
-		if expected := map[protocol.FirmID]string{original.Debit.Firm(): sequence, original.Credit.Firm(): sequence}; fmt.Sprint(kinds[key]) != fmt.Sprint(expected) {
-			f.T.Fatalf("the feeds have %v of %v, expected %v", kinds[key], key, expected)
+		sequence, original, proof := reservation.Transfer.Kind.String()+" "+ending.Transfer.Kind.String()+" ", reservation.Transfer, require.Value(f.GetEndingProof(key))
+		sequences := map[protocol.FirmID]string{original.Debit.Firm(): sequence}
+		if original.Kind == protocol.TransferReservation {
+			sequences[original.Credit.Firm()] = sequence
+		}
+		if fmt.Sprint(kinds[key]) != fmt.Sprint(sequences) {
+			f.T.Fatalf("the feeds have %v of %v, expected %v", kinds[key], key, sequences)
 		}
 		if proof.Transfer.Debit != original.Debit || proof.Transfer.Credit != original.Credit || proof.Transfer.Currency != original.Currency ||
-			proof.Result != protocol.ResultSettled && proof.Transfer.Amount != original.Amount {
+			proof.Transfer.Kind != protocol.TransferPost && proof.Transfer.Amount != original.Amount {
 			f.T.Fatalf("the ending of %+v is proved as %+v", original, proof)
 		}
 		for _, proof := range []*protocol.EntryProof{proof, require.Value(f.GetEntryProof(key))} {
@@ -90,17 +95,17 @@ func (f *fixture) describeEntriesAndMovements() string {
 			if balances[movement.Account] += movement.Amount; movement.Balance != ledgertest.InitialBalance+balances[movement.Account] {
 				f.T.Fatalf("the balance of %+v is not the sum of the account's movements", movement)
 			}
-			fmt.Fprintln(&text, movement.Cursor, movement.Position, movement.Account, movement.Amount)
+			fmt.Fprintln(&text, movement.Cursor, movement.Position, movement.Account, movement.Amount, movement.Transfer != nil && movement.Transfer.Kind == protocol.TransferPlain)
 		}
 	}
 	return text.String()
 }
 
-func TestReservationsFollowTheModelThroughRestartsRebuildsSyncsAndArchives(t *testing.T) {
+func TestPendingTransfersFollowTheModelThroughRestartsRebuildsSyncsAndArchives(t *testing.T) {
 	t.Parallel()
 	h := &variedHistory{fixture: newFixture(t, smallLimits)}
 	builder := ledgertest.NewBuilder(t, h.Secrets, recordingChain{h})
-	m := ledgertest.NewReservationModel(&builder)
+	m := ledgertest.NewPendingModel(&builder)
 	requireModel := func(f *fixture) {
 		t.Helper()
 		view, _ := f.getView()
@@ -191,11 +196,12 @@ func TestOpenReservationsAreListedInPages(t *testing.T) {
 		reservations = append(reservations, f.NewReservation(ledgertest.NewAccount(1, index), ledgertest.NewAccount(2, 0), 1, 99-index))
 	}
 	f.CommitTransactions(f.BuildPayment(reservations...), f.BuildVoid(reservations[3]))
+	lists := map[bool]query.PendingList{false: query.OutgoingReservations, true: query.IncomingReservations}
 	for firm, isIncoming := range map[protocol.FirmID]bool{1: false, 2: true} {
 		var numbers []uint64
 		for next, hasMore := (execution.ListCursor{}), true; hasMore; {
-			page := require.Value(f.ListReservations(firm, isIncoming, next, 2))
-			for _, reservation := range page.Reservations {
+			page := require.Value(f.ListPending(firm, lists[isIncoming], next, 2))
+			for _, reservation := range page.Transfers {
 				numbers = append(numbers, reservation.Debit.Number())
 			}
 			next, hasMore = page.Next, page.HasMore
@@ -204,8 +210,8 @@ func TestOpenReservationsAreListedInPages(t *testing.T) {
 			slices.Sort(numbers)
 			slices.Reverse(numbers)
 		}
-		if opposite := require.Value(f.ListReservations(firm, !isIncoming, execution.ListCursor{}, 2)); fmt.Sprint(numbers) != "[6 5 4 2 1 0]" || len(opposite.Reservations) > 0 {
-			t.Errorf("firm %d lists the debit accounts %v, and %d reservations in the other direction", firm, numbers, len(opposite.Reservations))
+		if opposite := require.Value(f.ListPending(firm, lists[!isIncoming], execution.ListCursor{}, 2)); fmt.Sprint(numbers) != "[6 5 4 2 1 0]" || len(opposite.Transfers) > 0 {
+			t.Errorf("firm %d lists the debit accounts %v, and %d reservations in the other direction", firm, numbers, len(opposite.Transfers))
 		}
 	}
 }

@@ -18,6 +18,8 @@ type FirmBalance struct {
 	Balance  client.Total      `json:"balance"`
 	// Reserved is the sum of the firm's open reservations.
 	Reserved client.Total `json:"reserved,omitzero"`
+	// Queued is the sum of its queued payments.
+	Queued client.Total `json:"queued,omitzero"`
 }
 
 // AccountBalance is the balance of one account.
@@ -26,6 +28,7 @@ type AccountBalance struct {
 	Currency protocol.Currency  `json:"currency"`
 	Balance  protocol.Amount    `json:"balance"`
 	Reserved protocol.Amount    `json:"reserved,omitzero"`
+	Queued   client.Total       `json:"queued,omitzero"`
 }
 
 func (r *Replayer) recordBalances(rows []execution.Row) {
@@ -38,26 +41,43 @@ func (r *Replayer) recordBalances(rows []execution.Row) {
 	}
 }
 
-// sumReservations sets the reserved amounts from the open reservations at the head.
-func (r *Replayer) sumReservations() error {
-	r.reservedAmounts = make(map[protocol.AccountID]protocol.Amount)
-	registry := r.Ledger.Head().Registry
-	for _, firm := range registry.Firms {
-		for page := (&query.ReservationPage{HasMore: true}); page.HasMore; {
-			var err error
-			if page, err = r.Ledger.ListReservations(firm.ID, false, page.Next, query.MaxPageMovements); err != nil {
-				return err
-			}
-			for _, reservation := range page.Reservations {
-				r.reservedAmounts[reservation.Debit] += reservation.Amount
-				// An account can reserve its credit limit without any movement.
-				if _, isChanged := r.balances[reservation.Debit]; !isChanged {
-					r.balances[reservation.Debit] = registry.FindAccountRange(reservation.Debit).Balance
+// sumPendingTransfers sets the reserved and queued amounts from the open pending transfers at the head.
+func (r *Replayer) sumPendingTransfers() error {
+	r.pendingAmounts = make(map[protocol.AccountID]pendingAmounts)
+	for _, firm := range r.Ledger.Head().Registry.Firms {
+		for _, list := range []query.PendingList{query.OutgoingReservations, query.QueuedPayments} {
+			for page := (&query.PendingPage{HasMore: true}); page.HasMore; {
+				var err error
+				if page, err = r.Ledger.ListPending(firm.ID, list, page.Next, query.MaxPageMovements); err != nil {
+					return err
+				}
+				for _, pending := range page.Transfers {
+					r.addPendingTransfer(pending)
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// pendingAmounts are the sums of an account's open pending transfers.
+type pendingAmounts struct {
+	reserved protocol.Amount
+	queued   client.Total
+}
+
+func (r *Replayer) addPendingTransfer(pending *execution.PendingTransfer) {
+	amounts := r.pendingAmounts[pending.Debit]
+	if pending.Queue != nil {
+		amounts.queued = amounts.queued.Add(pending.Amount)
+	} else {
+		amounts.reserved += pending.Amount
+	}
+	r.pendingAmounts[pending.Debit] = amounts
+	// An account can have a pending transfer without any movement.
+	if _, isChanged := r.balances[pending.Debit]; !isChanged {
+		r.balances[pending.Debit] = r.Ledger.Head().Registry.FindAccountRange(pending.Debit).Balance
+	}
 }
 
 // visitBalances visits each account that genesis funded or a block changed. A firm can open billions of others.
@@ -73,7 +93,7 @@ func (r *Replayer) visitBalances(visit func(AccountBalance)) {
 		}
 	}
 	for id, balance := range r.balances {
-		visit(AccountBalance{ID: id, Currency: registry.FindAccountRange(id).Currency, Balance: balance, Reserved: r.reservedAmounts[id]})
+		visit(AccountBalance{ID: id, Currency: registry.FindAccountRange(id).Currency, Balance: balance, Reserved: r.pendingAmounts[id].reserved, Queued: r.pendingAmounts[id].queued})
 	}
 }
 
@@ -86,9 +106,12 @@ func (r *Replayer) SumBalances() []FirmBalance {
 	totals := make(map[key]FirmBalance)
 	r.visitBalances(func(account AccountBalance) {
 		owner := key{account.ID.Firm(), account.Currency}
-		total := FirmBalance{Firm: owner.firm, Currency: owner.currency, Balance: totals[owner].Balance.Add(account.Balance), Reserved: totals[owner].Reserved}
+		total := FirmBalance{Firm: owner.firm, Currency: owner.currency, Balance: totals[owner].Balance.Add(account.Balance), Reserved: totals[owner].Reserved, Queued: totals[owner].Queued}
 		if account.Reserved > 0 {
 			total.Reserved = total.Reserved.Add(account.Reserved)
+		}
+		if account.Queued != (client.Total{}) {
+			total.Queued = total.Queued.AddTotal(account.Queued)
 		}
 		totals[owner] = total
 	})
@@ -97,10 +120,10 @@ func (r *Replayer) SumBalances() []FirmBalance {
 	})
 }
 
-// ListBalances returns the accounts of firm whose balance or reserved amount after the last valid block is not 0, in ascending order.
+// ListBalances returns the accounts of firm whose balance, reserved or queued amount after the last valid block is not 0, in ascending order.
 func (r *Replayer) ListBalances(firm protocol.FirmID) (accounts []AccountBalance) {
 	r.visitBalances(func(account AccountBalance) {
-		if account.ID.Firm() == firm && (account.Balance != 0 || account.Reserved != 0) {
+		if account.ID.Firm() == firm && (account.Balance != 0 || account.Reserved != 0 || account.Queued != client.Total{}) {
 			accounts = append(accounts, account)
 		}
 	})

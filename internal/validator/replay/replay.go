@@ -23,8 +23,8 @@ type Replayer struct {
 	frames frameReader
 	// balances has each account that a checked block changed.
 	balances map[protocol.AccountID]protocol.Amount
-	// reservedAmounts are those after the last checked block. Run sets them at its end.
-	reservedAmounts map[protocol.AccountID]protocol.Amount
+	// pendingAmounts are those after the last checked block. Run sets them at its end.
+	pendingAmounts map[protocol.AccountID]pendingAmounts
 }
 
 // Open creates a scratch ledger for the members' copy of genesis in the empty directory. The caller
@@ -51,7 +51,7 @@ func Open(genesis *protocol.Genesis, directory string) (*Replayer, error) {
 // is a *verify.BlockError. verify.GetCause is empty for an error that does not show invalid data.
 func (r *Replayer) Run(ctx context.Context, input io.Reader, onBlock func(height, lastHeight uint64)) error {
 	err := r.replayExport(ctx, input, onBlock)
-	return cmp.Or(err, r.sumReservations())
+	return cmp.Or(err, r.sumPendingTransfers())
 }
 
 func (r *Replayer) replayExport(ctx context.Context, input io.Reader, onBlock func(height, lastHeight uint64)) error {

@@ -6,19 +6,19 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// balanceWriter holds the balances and reservations that a block has changed. It has its own allocation, so that it shares no
+// balanceWriter holds the balances and pending transfers that a block has changed. It has its own allocation, so that it shares no
 // cache line with the goroutine that claims IDs meanwhile.
 type balanceWriter struct {
-	reservationWriter
+	pendingWriter
 	hasher Hasher
 	// height and timestamp are those of the block.
-	height              uint64
-	timestamp           protocol.Time
-	maxFirmReservations uint32
-	// answers are the posts and voids that have ended a reservation.
-	answers  []*entryPlan
-	balances BalanceTable
-	changes  []byte // the input of the state hash
+	height         uint64
+	timestamp      protocol.Time
+	maxFirmPending uint32
+	// signedEndings are the posts, voids and cancellations that have ended a pending transfer.
+	signedEndings []*entryPlan
+	balances      BalanceTable
+	changes       []byte // the input of the state hash
 }
 
 // getBalance returns the current balance of account. stored is its state after the parent block.
@@ -97,7 +97,7 @@ func (w *balanceWriter) applyPlans(ranges []planRange) {
 			switch plan := &pending.plans[index]; {
 			case !plan.hasPosition:
 			case plan.step != nil:
-				w.applyReservationStep(plan)
+				w.applyPendingStep(plan)
 			default:
 				w.applyMovement(&plan.movement)
 			}

@@ -36,6 +36,7 @@ type Execution struct {
 	manifestHash, proposedManifestHash protocol.Hash // as in the header
 	proposedEntryCount                 int
 	proposedBytes                      int
+	pendingRowCount                    int // of StateChanges. Its counters are a few for each firm, or are small beside their returns
 	ParentStateHash                    protocol.Hash
 	ChangesRegistry                    bool
 	blockHash                          atomic.Pointer[protocol.Hash]
@@ -51,12 +52,12 @@ type Execution struct {
 // executionBytesPerEntry is the memory of an entry in an Execution and in its decoded, prepared batch.
 const executionBytesPerEntry = 736
 
-// bytesPerStateRow is the memory of a row of StateChanges.
+// bytesPerStateRow is the memory of a row of StateChanges, with the pending transfer that it describes.
 const bytesPerStateRow = 128
 
 // EstimateBytes returns about how much memory e keeps reachable, with its batches and without its parent.
 func (e *Execution) EstimateBytes() int {
-	return e.proposedBytes + max(e.proposedEntryCount, int(e.EntryCount))*executionBytesPerEntry + e.StateChanges.CountRows()*bytesPerStateRow
+	return e.proposedBytes + max(e.proposedEntryCount, int(e.EntryCount))*executionBytesPerEntry + e.pendingRowCount*bytesPerStateRow
 }
 
 func (e *Execution) getChanges() BlockChanges {

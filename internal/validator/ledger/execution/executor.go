@@ -22,17 +22,18 @@ type Executor struct {
 	network     protocol.Network
 	parameters  protocol.Parameters
 	genesisSalt protocol.Hash
-	// These are the constants of package protocol, which tests reduce.
-	firmReservationLimit uint32
-	ledgerEntryLimit     int
-	spareScratch         atomic.Pointer[scratch]
+	// These limits are consensus rules, which tests reduce.
+	firmPendingLimit uint32
+	releaseLimit     int
+	queueLimits      queueLimits
+	spareScratch     atomic.Pointer[scratch]
 }
 
 // NewExecutor returns an Executor for states whose tables use hasher.
 func NewExecutor(network protocol.Network, genesis *protocol.Genesis, hasher Hasher) *Executor {
 	return &Executor{
 		Hasher: hasher, network: network, parameters: genesis.Parameters, genesisSalt: genesis.State.Salt,
-		firmReservationLimit: protocol.MaxFirmReservations, ledgerEntryLimit: protocol.MaxLedgerEntries,
+		firmPendingLimit: protocol.MaxFirmReservations, releaseLimit: protocol.MaxLedgerEntries - protocol.MaxSettlements, queueLimits: defaultQueueLimits,
 	}
 }
 
@@ -46,7 +47,7 @@ type blockRun struct {
 	state          State
 	head           *Head
 	proposed       []*Batch
-	batchEnds      []batchEnd // the end of the ledger's own entries, and then one for each batch of proposed
+	batchEnds      []batchEnd // the end of the releases, and then one for each batch of proposed
 	parentRegistry *registry.Registry
 	rules          *protocol.Rules // of this block
 	ancestors      Overlay         // the uncommitted ones, newest first
@@ -55,6 +56,9 @@ type blockRun struct {
 	err            error           // the first error of state
 	// allowanceMeters has the transfers' and then the operations' of each firm, or nil for one that is not loaded.
 	allowanceMeters []*allowanceMeter
+	stateRows       rowWriter // for StateChanges
+	// changedLimitAccounts are those whose credit limit the block has set.
+	changedLimitAccounts []protocol.AccountID
 }
 
 // Execute executes a child of parent, or of state's head if parent is nil, and changes nothing. parent is the head's
@@ -72,8 +76,8 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
 	}
 	defer e.spareScratch.Store(x.scratch)
-	x.balanceWriter = &balanceWriter{hasher: e.Hasher, changes: x.changeBuffer, timestamp: timestamp, maxFirmReservations: e.firmReservationLimit}
-	x.movements.writer = x.balanceWriter
+	x.balanceWriter = &balanceWriter{hasher: e.Hasher, changes: x.changeBuffer, timestamp: timestamp, maxFirmPending: e.firmPendingLimit}
+	x.movements.writer, x.stateRows.changes = x.balanceWriter, x.StateChanges
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
 	}
@@ -168,7 +172,7 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	if err := x.attachParent(parent); err != nil {
 		return err
 	}
-	releases, err := x.endDueReservations()
+	releases, err := x.endDueTransfers()
 	if err != nil {
 		return err
 	}
@@ -176,10 +180,10 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	x.leaves = slices.Grow(x.leaves, entryCount)
 	// Clearing the memory of a large block takes as long as planning it.
 	var allocations sync.WaitGroup
-	allocations.Go(func() { x.Rows = make([]Row, 0, entryCount+x.countAnswers()) })
+	allocations.Go(func() { x.Rows = make([]Row, 0, entryCount+x.countSignedEndings()) })
 	allocations.Go(func() { x.Outcomes = make([]Outcome, 0, entryCount) })
 	allocations.Go(func() {
-		x.Keys = hashtable.New[protocol.TransferKey, uint64](entryCount + x.countAnswers())
+		x.Keys = hashtable.New[protocol.TransferKey, uint64](entryCount + x.countSignedEndings())
 		x.Keys.TouchMemory()
 	})
 	allocations.Go(func() {
@@ -191,12 +195,16 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	if err != nil {
 		return err
 	}
-	x.appendReleases(releases)
+	x.appendLedgerEndings(releases)
+	x.batchEnds[0] = batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)}
 	for batchIndex, planned := range batches {
 		x.executeBatch(uint16(batchIndex), planned)
 		x.batchEnds = append(x.batchEnds, batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)})
 	}
 	x.movements.drainQueue()
+	if err := x.settleQueues(); err != nil {
+		return err
+	}
 	x.storeAllowances()
 	x.finishStateChanges()
 	x.Balances = x.balances
@@ -289,7 +297,7 @@ func (x *blockRun) finishEntry(entry *Entry, rowIndex int, kind rowKind, result 
 		Key: row.GetKey(), Position: protocol.Position{Height: x.Height, Index: row.Index}, Result: result, ContentHash: entry.ContentHash,
 	}
 	x.leaves[row.Index] = entry.acceptedLeaf
-	if result.IsRejection() {
+	if result.IsRejection() || result == protocol.ResultQueued {
 		x.leaves[row.Index] = entry.hashLeaf(x.network, result)
 	}
 }

@@ -46,9 +46,9 @@ func (s *memoryState) ListStateRows(keys statetable.Range, limit int, later exec
 	return statetable.Merge(inputs...).SkipTombstones().ReadRows(limit)
 }
 
-func (s *memoryState) ReadReservedAmounts(accounts []protocol.AccountID, later execution.Overlay) (amounts []protocol.Amount, _ error) {
+func (s *memoryState) ReadAccountAmounts(kind execution.AccountAmount, accounts []protocol.AccountID, later execution.Overlay) (amounts []protocol.Amount, _ error) {
 	for _, account := range accounts {
-		key := execution.GetReservedAmountKey(account)
+		key := kind.GetKey(account)
 		value, isChanged := later.FindStateValue(key.Hash(), key)
 		if !isChanged {
 			value = s.stateRows[key]
@@ -66,7 +66,7 @@ func (s *memoryState) ReadEntries(batch *execution.Batch) ([]execution.EntryStat
 	entries := make([]execution.EntryState, len(batch.Entries))
 	for index := range entries {
 		entries[index].IsDuplicate = s.keys[batch.Entries[index].GetKey()]
-		entries[index].Reservation = require.Value(batch.Entries[index].FindAnsweredReservation(s))
+		entries[index].Pending = require.Value(batch.Entries[index].FindEndedTransfer(s))
 		if transfer := batch.Entries[index].GetTransfer(); transfer != nil {
 			entries[index].Balances = [2]execution.StoredBalance{s.balances[transfer.Debit], s.balances[transfer.Credit]}
 		}

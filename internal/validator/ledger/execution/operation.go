@@ -32,6 +32,7 @@ func (x *blockRun) executeOperation(transaction *protocol.Transaction) protocol.
 		return result
 	}
 	x.Registry = effect.Registry
+	x.notifyQueues(transaction.Firm, proposal.Actions)
 	payload := transaction.Operation.Payload
 	x.changes = binary.BigEndian.AppendUint32(append(x.changes, changeOperation), uint32(len(payload)))
 	x.changes = append(x.changes, payload...)
@@ -48,9 +49,7 @@ func (x *blockRun) executeOperation(transaction *protocol.Transaction) protocol.
 // readBalance returns the balance of an account that was not prefetched.
 func (x *blockRun) readBalance(account protocol.AccountID, accounts *protocol.AccountRange) protocol.Amount {
 	stored, err := x.state.FindBalance(account)
-	if x.err == nil {
-		x.err = err
-	}
+	x.recordError(err)
 	return x.getBalance(account, accounts, x.ancestors.FindBalance(x.HashAccount(account), account, stored))
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Plain transfers, reservations, posts and voids execute in four steps: planEntry, claimPosition, applyPlans and fillEntries. The
+// Plain transfers and the steps of pending ones execute in four steps: planEntry, claimPosition, applyPlans and fillEntries. The
 // first and the last use all cores. The other two are serial, and overlap. See journal/ledger-throughput.md.
 
 // entryPlan is the state of an entry between those steps.
@@ -19,9 +19,9 @@ type entryPlan struct {
 	// The other fields are valid only with isPlanned. isCandidate excludes a transfer that is expired, is not authorized,
 	// or has a position in an earlier block.
 	isPlanned, isCandidate, hasPosition bool
-	// hasCurrency reports that a post or void has the currency of its debit account.
+	// hasCurrency reports that a post, void or cancellation has the currency of its debit account.
 	hasCurrency        bool
-	step               *reservationStep // nil for a plain transfer
+	step               *pendingStep // nil for a plain transfer
 	rowIndex, position uint32
 }
 
@@ -74,7 +74,7 @@ func (x *blockRun) planBatches() ([]plannedBatch, error) {
 				planned.plans[entryIndex] = x.planEntry(&batch.Entries[entryIndex], &planned.states[entryIndex])
 			}
 			if x.rules.AllowsReservations {
-				if err := x.readReservationState(batch, planned, later); err != nil {
+				if err := x.readPendingState(batch, planned, later); err != nil {
 					return err
 				}
 			}
@@ -94,11 +94,11 @@ func (x *blockRun) planEntry(entry *Entry, stored *EntryState) entryPlan {
 	}
 	return entryPlan{
 		isPlanned: true, isCandidate: true, key: entry.GetKey(), movement: x.planMovement(transfer, stored),
-		hasCurrency: transfer.Kind.IsAnswer() && x.hasAccountCurrency(transfer),
+		hasCurrency: transfer.Kind.IsSignedEnding() && x.hasAccountCurrency(transfer),
 	}
 }
 
-// updatePlan repeats planEntry after a change of the registry, and keeps what readReservationState has added.
+// updatePlan repeats planEntry after a change of the registry, and keeps what readPendingState has added.
 func (x *blockRun) updatePlan(plan *entryPlan, entry *Entry, stored *EntryState) {
 	step, reserved := plan.step, plan.reserved
 	*plan = x.planEntry(entry, stored)
@@ -163,7 +163,7 @@ func (x *blockRun) fillEntries(batches []plannedBatch) {
 					plan.fillRow(row)
 					kind := KindTransfer
 					if plan.step != nil {
-						kind = plan.step.fillReservationRow(row, plan.result)
+						kind = plan.step.fillPendingRow(row, plan.result)
 					}
 					x.finishEntry(entry, int(plan.rowIndex), kind, plan.result)
 				}

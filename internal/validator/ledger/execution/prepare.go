@@ -23,9 +23,9 @@ type Batch struct {
 	Entries []Entry
 	// KeyHashes is by entry, and AccountHashes has both sides of each entry, with 0 for an operation.
 	KeyHashes, AccountHashes []uint64
-	// answerCount is the number of its posts and voids.
-	answerCount int
-	Prefetch    atomic.Pointer[Prefetch]
+	// signedEndingCount is the number of its posts, voids and cancellations.
+	signedEndingCount int
+	Prefetch          atomic.Pointer[Prefetch]
 }
 
 // Entry is a transfer or an operation of a Batch.
@@ -36,7 +36,7 @@ type Entry struct {
 	minAllowanceCost, allowanceCost int16
 	Content                         ContentRange // relative to the batch's encoding
 	ContentHash                     protocol.Hash
-	acceptedLeaf                    protocol.Hash      // for any result but a rejection
+	acceptedLeaf                    protocol.Hash      // for the result of getAcceptedResult
 	extension                       *preparedExtension // nil for a plain transfer and for an operation
 }
 
@@ -60,15 +60,18 @@ func (e *Executor) prepareExtension(entry *Entry, findBlockHash BlockHashFinder)
 	return extension
 }
 
-// getAcceptedResult returns the entry's result unless it is rejected.
-func (e *Entry) getAcceptedResult() protocol.Result {
-	switch transfer := e.GetTransfer(); {
-	case transfer != nil && transfer.Kind == protocol.TransferReservation:
+// getAcceptedResult returns the usual result of a transfer of kind.
+func getAcceptedResult(kind protocol.TransferKind) protocol.Result {
+	switch kind {
+	case protocol.TransferReservation:
 		return protocol.ResultReserved
-	case transfer != nil && transfer.Kind == protocol.TransferVoid:
+	case protocol.TransferVoid:
 		return protocol.ResultVoided
+	case protocol.TransferCancellation:
+		return protocol.ResultCancelled
+	default:
+		return protocol.ResultSettled
 	}
-	return protocol.ResultSettled
 }
 
 // isLeg reports whether the entry takes a position only together with the other entries of its transaction.
@@ -160,18 +163,19 @@ func (e *Executor) PrepareBatch(batch *protocol.Batch, findBlockHash BlockHashFi
 		entry := &prepared.Entries[index]
 		entry.Content.Checksum = store.ComputeChecksum(batch.Encoded[entry.Content.Address:][:entry.Content.Length])
 		entry.minAllowanceCost, entry.allowanceCost = int16(entry.Transaction.ComputeAllowanceCost(1)), int16(entry.Transaction.GetKind().GetAllowanceCost())
-		entry.acceptedLeaf = entry.hashLeaf(e.network, entry.getAcceptedResult())
+		acceptedResult := protocol.ResultSettled
 		prepared.KeyHashes[index] = e.HashTransferKey(entry.GetKey())
 		if transfer := entry.GetTransfer(); transfer != nil {
 			prepared.AccountHashes[2*index+SideDebit] = e.HashAccount(transfer.Debit)
 			prepared.AccountHashes[2*index+SideCredit] = e.HashAccount(transfer.Credit)
 			if transfer.Kind != protocol.TransferPlain {
-				entry.extension = e.prepareExtension(entry, findBlockHash)
+				entry.extension, acceptedResult = e.prepareExtension(entry, findBlockHash), getAcceptedResult(transfer.Kind)
 			}
-			if transfer.Kind.IsAnswer() {
-				prepared.answerCount++
+			if transfer.Kind.IsSignedEnding() {
+				prepared.signedEndingCount++
 			}
 		}
+		entry.acceptedLeaf = entry.hashLeaf(e.network, acceptedResult)
 	}
 	return prepared
 }

@@ -14,7 +14,7 @@ type batchEnd struct{ rowCount, positionCount int }
 
 // pruneBatches replaces x.Batches by those that are stored, and makes the rows refer to them.
 func (x *blockRun) pruneBatches() {
-	if len(x.leaves)-x.batchEnds[0].positionCount == x.proposedEntryCount {
+	if x.batchEnds[len(x.proposed)].positionCount-x.batchEnds[0].positionCount == x.proposedEntryCount {
 		return
 	}
 	getRows := func(index int) []Row { return x.Rows[x.batchEnds[index].rowCount:x.batchEnds[index+1].rowCount] }

@@ -1,129 +1,183 @@
 package execution
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// The ledger itself ends a reservation whose deadline has passed, or one of whose firms is suspended. These releases are a block's
-// first entries, so its transfers can spend what they free.
+// The ledger itself ends a pending transfer whose deadline has passed, a reservation one of whose firms is suspended, and a queued payment
+// whose key is revoked. These releases are a block's first entries, so its transfers can spend what they free.
 
-// releaseQueue collects the releases of a block.
-type releaseQueue struct {
+// maxRevocationChecks bounds the queued payments whose key one block checks. Unlike a release, no allowance has paid for a check.
+const maxRevocationChecks = 1024
+
+// ledgerEnding is an entry that the ledger writes.
+type ledgerEnding struct {
+	*PendingTransfer
+	result protocol.Result
+	// balances are those after a settlement, by side.
+	balances [2]protocol.Amount
+}
+
+// releaseRun collects the releases of a block.
+type releaseRun struct {
 	*blockRun
-	releases []*Reservation
-	// remainingCount is the number of further reservations that the block may examine.
+	releases []ledgerEnding
+	// remainingCount is the number of further pending transfers that the block may examine.
 	remainingCount int
 }
 
 func (x *blockRun) loadFirmSummaries() error {
 	var firms []firmSummary
+	var rows []statetable.Row
+	var err error
 	if x.rules.AllowsReservations {
 		firms = make([]firmSummary, len(x.Registry.Firms))
+		rows, err = x.parentTable.ListStateRows(statetable.Range{Start: getFirmSummaryKey(0), End: getFirmSummaryKey(protocol.FirmID(len(firms)))}, len(firms), nil)
 	}
-	for firm := range firms {
-		var err error
-		if firms[firm], err = readFirmSummary(x.parentTable, protocol.FirmID(firm)); err != nil {
-			return err
-		}
+	for _, row := range rows {
+		err = cmp.Or(err, decodeStateRow(row, &firms[row.Key.Firm]))
 	}
-	x.reservationWriter = newReservationWriter(firms)
-	return nil
+	x.pendingWriter = newPendingWriter(firms)
+	return err
 }
 
-// endDueReservations returns the reservations that the block releases, in order. Each payer first gets an equal share of the limit,
-// whatever the others have due. What is left goes to the payers in turn, and then to the suspended payees.
-func (x *blockRun) endDueReservations() ([]*Reservation, error) {
+// getFirmInTurn returns the firm at offset in an order that starts with another firm in each block.
+func (x *blockRun) getFirmInTurn(offset int) protocol.FirmID {
+	return protocol.FirmID((x.Height + uint64(offset)) % uint64(len(x.firms)))
+}
+
+// endDueTransfers returns the block's releases, in order. Each payer first gets an equal share of the limit, whatever the others
+// have due. What is left goes to the payers in turn, then to the suspended payees, and then to the payers that have revoked a key.
+func (x *blockRun) endDueTransfers() ([]ledgerEnding, error) {
 	if err := x.loadFirmSummaries(); err != nil {
 		return nil, err
 	}
-	q, firmCount := &releaseQueue{blockRun: x, remainingCount: x.ledgerEntryLimit}, len(x.firms)
+	r := &releaseRun{blockRun: x, remainingCount: x.releaseLimit}
 	for _, pass := range []struct {
-		listDue   func(protocol.FirmID, int) (ReservationPage, *ListCursor, error)
-		firmLimit int
+		releaseDue           func(protocol.FirmID, int) error
+		firmLimit, passLimit int
 	}{
-		{q.listOutgoing, max(x.ledgerEntryLimit/len(x.Registry.Firms), 1)}, {q.listOutgoing, x.ledgerEntryLimit}, {q.listIncoming, x.ledgerEntryLimit},
+		{r.releaseOutgoing, max(x.releaseLimit/len(x.Registry.Firms), 1), x.releaseLimit}, {r.releaseOutgoing, x.releaseLimit, x.releaseLimit},
+		{r.releaseIncoming, x.releaseLimit, x.releaseLimit}, {r.releaseRevoked, maxRevocationChecks, maxRevocationChecks},
 	} {
-		for offset := 0; offset < firmCount && q.remainingCount > 0; offset++ {
-			firm := protocol.FirmID((x.Height + uint64(offset)) % uint64(firmCount))
-			page, start, err := pass.listDue(firm, min(pass.firmLimit, q.remainingCount))
-			if err == nil && start != nil {
-				*start = page.Next
-				err = q.addReleases(page.Reservations)
-			}
-			if err != nil {
+		r.remainingCount = min(r.remainingCount, pass.passLimit)
+		for offset := 0; offset < len(x.firms) && r.remainingCount > 0; offset++ {
+			if err := pass.releaseDue(x.getFirmInTurn(offset), min(pass.firmLimit, r.remainingCount)); err != nil {
 				return nil, err
 			}
 		}
 	}
-	return q.releases, nil
+	return r.releases, nil
 }
 
-// listOutgoing returns the first limit reservations of payer that are due, and the cursor that passes them, or nil.
-func (q *releaseQueue) listOutgoing(payer protocol.FirmID, limit int) (ReservationPage, *ListCursor, error) {
-	summary, end := &q.firms[payer], ListCursor{High: uint64(q.Timestamp)}
-	if !q.Registry.Firms[payer].CanTransfer() {
-		end = endOfList
-	}
-	if summary.outgoingCount == 0 || !summary.outgoingStart.isBelow(end) {
-		return ReservationPage{}, nil, nil
-	}
-	page, err := listReservations(q.parentTable, stateDeadline, payer, summary.outgoingStart, end, limit)
-	return page, &summary.outgoingStart, err
-}
-
-// listIncoming is listOutgoing for a payee.
-func (q *releaseQueue) listIncoming(payee protocol.FirmID, limit int) (ReservationPage, *ListCursor, error) {
-	summary := &q.firms[payee]
-	if summary.incomingCount == 0 || q.Registry.Firms[payee].CanTransfer() {
-		return ReservationPage{}, nil, nil
-	}
-	page, err := ListIncomingReservations(q.parentTable, payee, summary.incomingStart, limit)
-	return page, &summary.incomingStart, err
-}
-
-// addReleases ends those of reservations that an earlier pass has not ended. All count towards the limit.
-func (q *releaseQueue) addReleases(reservations []Reservation) error {
-	accounts := make([]protocol.AccountID, len(reservations))
-	for index := range reservations {
-		accounts[index] = reservations[index].Debit
-	}
-	storedAmounts, err := q.parentTable.ReadReservedAmounts(accounts, nil)
-	if err != nil {
-		return err
-	}
-	q.remainingCount -= len(reservations)
-	for index := range reservations {
-		reservation := &reservations[index]
-		key := reservation.GetKey().getStateKey()
-		if _, isEnded := q.reservations.FindValue(key.Hash(), key); !isEnded {
-			q.endReservation(reservation, key.Hash(), storedAmounts[index])
-			q.releases = append(q.releases, reservation)
+// releaseOutgoing releases the first limit pending transfers of payer that are due.
+func (r *releaseRun) releaseOutgoing(payer protocol.FirmID, limit int) error {
+	for class := range classCount {
+		list, end := &r.firms[payer].outgoing[class], ListCursor{High: uint64(r.Timestamp)}
+		if class == ClassReserved && !r.Registry.Firms[payer].CanTransfer() {
+			end = endOfList
+		}
+		if limit == 0 || list.count == 0 || !list.start.isBelow(end) {
+			continue
+		}
+		page, err := listPending(r.parentTable, deadlineKinds[class], payer, list.start, end, limit)
+		if err != nil {
+			return err
+		}
+		list.start, limit = page.Next, limit-len(page.Transfers)
+		if err := r.addReleases(page.Transfers); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// appendReleases gives the result of endDueReservations the first positions.
-func (x *blockRun) appendReleases(releases []*Reservation) {
-	keyHashes := make([]uint64, len(releases))
-	x.Rows, x.Outcomes, x.leaves = x.Rows[:len(releases)], x.Outcomes[:len(releases)], x.leaves[:len(releases)]
-	_ = parallel.RunChunks(len(releases), ChunkEntries, func(start, end int) error {
+// releaseIncoming releases the first limit reservations to payee, if that is suspended.
+func (r *releaseRun) releaseIncoming(payee protocol.FirmID, limit int) error {
+	list := &r.firms[payee].incoming
+	if list.count == 0 || r.Registry.Firms[payee].CanTransfer() {
+		return nil
+	}
+	page, err := ListIncomingReservations(r.parentTable, payee, list.start, limit)
+	if err != nil {
+		return err
+	}
+	list.start = page.Next
+	return r.addReleases(page.Transfers)
+}
+
+// releaseRevoked checks the keys of the next limit queued payments of payer, if that has revoked one.
+func (r *releaseRun) releaseRevoked(payer protocol.FirmID, limit int) error {
+	summary := &r.firms[payer]
+	if !summary.hasRevokedKey {
+		return nil
+	}
+	page, err := listPending(r.parentTable, stateQueueDeadline, payer, summary.outgoing[ClassQueued].clampCursor(summary.revokedStart), endOfList, limit)
+	if err != nil {
+		return err
+	}
+	if summary.revokedStart = page.Next; page.Next == endOfList {
+		summary.hasRevokedKey, summary.revokedStart = false, ListCursor{}
+	}
+	revoked := slices.DeleteFunc(page.Transfers, r.hasCurrentSigner)
+	r.remainingCount -= len(page.Transfers) - len(revoked)
+	return r.addReleases(revoked)
+}
+
+func (x *blockRun) hasCurrentSigner(payment *PendingTransfer) bool {
+	return x.Registry.HasKey(payment.Debit.Firm(), protocol.RolePayment, payment.Queue.Signer)
+}
+
+// addReleases ends those of transfers that an earlier pass has not ended. All count towards the limit.
+func (r *releaseRun) addReleases(transfers []*PendingTransfer) error {
+	accounts := make([]protocol.AccountID, len(transfers))
+	for index, pending := range transfers {
+		accounts[index] = pending.Debit
+	}
+	storedAmounts, err := r.parentTable.ReadAccountAmounts(ReservedAmount, accounts, nil)
+	if err != nil {
+		return err
+	}
+	r.remainingCount -= len(transfers)
+	for index, pending := range transfers {
+		key, result := pending.getKey(), protocol.ResultVoided
+		if pending.Deadline < r.Timestamp {
+			result = protocol.ResultTimedOut
+		} else if pending.Queue != nil {
+			result = protocol.ResultCancelled
+		}
+		if _, isEnded := r.pending.FindValue(key.Hash(), key); !isEnded {
+			r.endPending(pending, key.Hash(), storedAmounts[index])
+			r.releases = append(r.releases, ledgerEnding{PendingTransfer: pending, result: result})
+		}
+	}
+	return nil
+}
+
+// appendLedgerEndings gives endings the next positions.
+func (x *blockRun) appendLedgerEndings(endings []ledgerEnding) {
+	first, rowIndexes, keyHashes := len(x.leaves), make([]int, len(endings)), make([]uint64, len(endings))
+	for index := range endings {
+		rowIndexes[index] = len(x.Rows)
+		x.Rows = endings[index].appendRows(x.Rows, uint32(first+index))
+	}
+	x.Outcomes, x.leaves = slices.Grow(x.Outcomes, len(endings))[:first+len(endings)], slices.Grow(x.leaves, len(endings))[:first+len(endings)]
+	const endingsPerTask = 512
+	_ = parallel.RunChunks(len(endings), endingsPerTask, func(start, end int) error {
 		for index := start; index < end; index++ {
-			result := protocol.ResultVoided
-			if releases[index].Deadline < x.Timestamp {
-				result = protocol.ResultTimedOut
-			}
-			row, position := &x.Rows[index], protocol.Position{Height: x.Height, Index: uint32(index)}
-			*row = newReleaseRow(releases[index], position.Index, result)
-			_, contentHash, leaf := row.HashRelease(x.network, x.genesisSalt, x.Registry, x.Height)
-			x.Outcomes[index] = Outcome{Key: row.GetKey(), Position: position, Result: result, ContentHash: contentHash}
-			x.leaves[index], keyHashes[index] = leaf, x.HashTransferKey(row.GetKey())
+			row := &x.Rows[rowIndexes[index]]
+			_, contentHash, leaf := row.HashLedgerEnding(x.network, x.genesisSalt, x.Registry, x.Height)
+			x.Outcomes[row.Index] = Outcome{Key: row.GetKey(), Position: protocol.Position{Height: x.Height, Index: row.Index}, Result: row.Result, ContentHash: contentHash}
+			x.leaves[row.Index], keyHashes[index] = leaf, x.HashTransferKey(row.GetKey())
 		}
 		return nil
 	})
 	for index, hash := range keyHashes {
-		x.Keys.SetValue(hash, x.Outcomes[index].Key, uint64(index))
+		x.Keys.SetValue(hash, x.Outcomes[first+index].Key, uint64(rowIndexes[index]))
 	}
-	x.batchEnds[0] = batchEnd{rowCount: len(releases), positionCount: len(releases)}
 }

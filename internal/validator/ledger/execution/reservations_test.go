@@ -15,16 +15,19 @@ import (
 
 var payer, payee = ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0)
 
-func TestReservationsFollowTheModel(t *testing.T) {
+func TestPendingTransfersFollowTheModel(t *testing.T) {
 	t.Parallel()
-	resultCounts := make(map[protocol.Result]int)
-	for seed := range uint64(24) {
+	resultCounts, offsetCount := make(map[protocol.Result]int), 0
+	for seed := range uint64(54) {
 		f := newFixture(t)
 		f.SetSeed(seed)
-		m := ledgertest.NewReservationModel(&f.Builder)
+		m := ledgertest.NewPendingModel(&f.Builder)
 		if seed%2 == 1 {
-			m.FirmLimit, m.LedgerEntryLimit = 8, 6*int(1+seed%3)
-			f.executor.SetPendingLimits(m.FirmLimit, m.LedgerEntryLimit)
+			m.FirmLimit, m.ReleaseLimit = 8, 6*int(1+seed%3)
+			f.executor.SetPendingLimits(m.FirmLimit, m.ReleaseLimit)
+		}
+		if m.HasSmallQueueLimits = seed%3 == 2; m.HasSmallQueueLimits {
+			f.executor.SetQueueLimits(2, 4, 7)
 		}
 		for range 40 {
 			m.CommitRandomBlock(f.Random.IntN(1 << f.Random.IntN(8)))
@@ -32,22 +35,25 @@ func TestReservationsFollowTheModel(t *testing.T) {
 		}
 		for blockCount := 0; m.CountOpen() > 0; blockCount++ {
 			if m.CommitRandomBlock(0); blockCount > 40 {
-				t.Fatalf("with seed %d, %d reservations stay open after their deadlines", seed, m.CountOpen())
+				t.Fatalf("with seed %d, %d transfers stay open after their deadlines", seed, m.CountOpen())
 			}
 		}
+		// The sweep removes the accounts whose queue is empty from its list.
+		f.CommitUntil(f.Head().Header.Height + 96)
 		m.RequireState(f, f.state)
+		offsetCount += m.OffsetCount
 		for key, value := range f.state.stateRows {
 			if len(value) > 0 && !execution.IsCounter(key) {
-				t.Fatalf("with seed %d, row %s outlives the last reservation", seed, key)
+				t.Fatalf("with seed %d, row %s outlives the last pending transfer", seed, key)
 			}
 		}
 		for result, count := range m.ResultCounts {
 			resultCounts[result] += count
 		}
 	}
-	for result := protocol.ResultReserved; result <= protocol.ResultWrongPreimage; result++ {
-		if resultCounts[result] < 10 || resultCounts[protocol.ResultLimitExceeded] < 10 {
-			t.Fatalf("the results are %v, expected at least 10 of %s and of limit_exceeded", resultCounts, result)
+	for result := protocol.ResultReserved; result <= protocol.ResultUnknownQueuedPayment; result++ {
+		if resultCounts[result] < 10 || resultCounts[protocol.ResultLimitExceeded] < 10 || offsetCount < 100 {
+			t.Fatalf("the results are %v with %d offset payments, expected at least 100 of those, and 10 of %s and of limit_exceeded", resultCounts, offsetCount, result)
 		}
 	}
 }

@@ -24,9 +24,7 @@ func (x *blockRun) isKeyRetired(key []byte) bool {
 		return true
 	}
 	exists, err := x.state.HasKey(hash, id)
-	if x.err == nil {
-		x.err = err
-	}
+	x.recordError(err)
 	return exists
 }
 

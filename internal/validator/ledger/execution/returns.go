@@ -58,9 +58,7 @@ func (x *blockRun) hasOriginal(original *preparedOriginal) bool {
 		return true
 	}
 	hash, err := x.findBlockHash(original.position.Height)
-	if x.err == nil {
-		x.err = err
-	}
+	x.recordError(err)
 	return hash == original.blockHash
 }
 

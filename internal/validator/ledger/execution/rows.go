@@ -25,15 +25,19 @@ const (
 	kindFunding
 	// The rows of the keys that a settled operation retired also follow its own.
 	kindRetiredKey
-	kindExtendedTransfer // a return, a leg, or a rejected reservation, post or void
+	kindExtendedTransfer // a return, a leg, a queueable transfer that settled at once, or a rejected step of a pending transfer
 	// A settled transfer of a settlement agent is followed by a row of kindDefunding or kindFunding with its content.
 	kindAgentTransfer
 	// A reservation, post or void has its own kind only if it was not rejected.
 	KindReservation
 	kindAnswer // a post or void, whose key is of the firm on the credit side
 	// A release has the result of GetEndingKey as its key. For an answer, one of the block's last rows has that.
-	KindRelease
+	kindRelease
 	KindEnding
+	kindQueueStep   // a queued payment, or a cancellation that was not rejected. Those are like a reservation and an answer
+	kindQueueEnding // a settlement or discard, which is like a release
+	// KindSettlementMovement follows the row of a settlement, shares its position, and has its ID, firms and balances.
+	KindSettlementMovement
 )
 
 // ContentRange locates the encoding of a transfer or operation, so that it is read without its batch.
@@ -74,29 +78,29 @@ func (r *EntryRow) GetAdjustment() (protocol.AccountID, protocol.Amount) {
 
 // IsEntry reports whether the row has a position of its own.
 func (r *EntryRow) IsEntry() bool {
-	return r.IsPayment() || r.Kind == KindOperation || r.Kind == kindAgentTransfer || r.Kind == KindRelease
+	return r.IsPayment() || r.Kind == KindOperation || r.Kind == kindAgentTransfer || r.IsLedgerEnding()
 }
 
 // IsPayment reports whether the row is of a signed transfer between two accounts.
 func (r *EntryRow) IsPayment() bool {
-	return r.Kind == KindTransfer || r.Kind == kindExtendedTransfer || r.Kind == KindReservation || r.Kind == kindAnswer
+	return r.Kind == KindTransfer || r.Kind == kindExtendedTransfer || r.Kind == KindReservation || r.Kind == kindAnswer || r.Kind == kindQueueStep
 }
 
 // HasMovement reports whether the row changed the balance of its account on side.
 func (r *EntryRow) HasMovement(side int) bool {
-	return r.IsPayment() && r.Result == protocol.ResultSettled || r.Kind == kindDefunding+rowKind(side)
+	return r.IsPayment() && r.Result == protocol.ResultSettled || r.Kind == kindDefunding+rowKind(side) || r.Kind == KindSettlementMovement
 }
 
 // GetKey returns the key of a row for which HasKey holds.
 func (r *EntryRow) GetKey() protocol.TransferKey {
 	key := protocol.TransferKey{Firm: r.GetOwner(), ID: r.ID}
-	if r.Kind == KindRelease {
+	if r.IsLedgerEnding() {
 		return GetEndingKey(key)
 	}
 	return key
 }
 
-// GetOwner returns the firm to which the ID of the row belongs. That of a release is its reservation's.
+// GetOwner returns the firm to which the ID of the row belongs. That of a ledger's ending is its payer.
 func (r *EntryRow) GetOwner() protocol.FirmID {
 	if r.Kind == kindAnswer {
 		return r.Firms[SideCredit]
@@ -149,7 +153,7 @@ func (r *Row) CodePortable(c *codec.Coder) {
 	if r.IsPendingEvent() {
 		codec.Uint16(c, &r.Firms[SideCredit])
 	}
-	if r.Kind == KindRelease || r.Kind == KindEnding {
+	if r.IsLedgerEnding() || r.Kind == KindEnding {
 		codec.Uint64(c, &r.Balances[0])
 		codec.Uint64(c, &r.Balances[1])
 	}

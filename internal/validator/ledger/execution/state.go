@@ -15,7 +15,7 @@ type State interface {
 	FindBalance(account protocol.AccountID) (StoredBalance, error)
 	// HasKey reports whether key has a row. hash is Hasher.HashTransferKey(key).
 	HasKey(hash uint64, key protocol.TransferKey) (bool, error)
-	// ReadEntries is FindBalance, HasKey and FindAnsweredReservation for each entry of batch, at an earlier height from which later has
+	// ReadEntries is FindBalance, HasKey and FindEndedTransfer for each entry of batch, at an earlier height from which later has
 	// the changes up to the head. It is called concurrently.
 	ReadEntries(batch *Batch) (entries []EntryState, later Overlay, err error)
 	// GetBlockHash needs a height from 1 to the head's.
@@ -81,8 +81,8 @@ func (b StoredBalance) Resolve(accounts *protocol.AccountRange) protocol.Amount 
 // EntryState is what an entry reads of the state before its block.
 type EntryState struct {
 	Balances [2]StoredBalance // by side
-	// Reservation is the open one that a post or void names, or nil. An Overlay does not update it.
-	Reservation *Reservation
+	// Pending is the open transfer that a post, void or cancellation names, or nil. An Overlay does not update it.
+	Pending     *PendingTransfer
 	IsDuplicate bool
 }
 

@@ -81,10 +81,10 @@ type Index struct {
 	balances, postings *sortedruns.Index
 	stateRuns          *statetable.Runs
 	balanceCache       balanceCache
-	reservedAmounts    reservedAmountCache
-	// reservedAmountCapacity is maxCachedReservedAmounts, which tests reduce.
-	reservedAmountCapacity int
-	closers                []io.Closer
+	accountAmounts     map[execution.AccountAmount]*accountAmountCache
+	// accountAmountCapacity is maxCachedAccountAmounts, which tests reduce.
+	accountAmountCapacity int
+	closers               []io.Closer
 
 	// The runs hold every block up to flushedHeight, and none above flushingHeight.
 	flushedHeight, flushingHeight atomic.Uint64
@@ -99,7 +99,7 @@ type Index struct {
 // their entry rows, batch rows and postings.
 func Open(config Config, height, floorHeight uint64, files Files) (*Index, *View, error) {
 	x := &Index{
-		Config: config, reservedAmountCapacity: maxCachedReservedAmounts,
+		Config: config, accountAmounts: newAccountAmountCaches(), accountAmountCapacity: maxCachedAccountAmounts,
 		idMerges: make(chan struct{}, 1), sortedRunMerges: make(chan struct{}, 1), stateMerges: make(chan struct{}, 1),
 	}
 	if err := x.openFiles(height, floorHeight, files); err != nil {
@@ -156,7 +156,7 @@ func (x *Index) openFiles(height, floorHeight uint64, files Files) (err error) {
 		return err
 	}
 	x.closers = append(x.closers, x.stateRuns)
-	if err := x.loadReservedAmounts(); err != nil {
+	if err := x.loadAccountAmounts(); err != nil {
 		return err
 	}
 	return x.checkLastRows(height, floorHeight, files)

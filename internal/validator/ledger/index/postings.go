@@ -33,7 +33,7 @@ func GetRejectionList(firm protocol.FirmID) protocol.AccountID {
 	return protocol.NewAccountID(rejectionFirm, uint64(firm))
 }
 
-// GetPendingList returns the key of the entries that started or ended a pending transfer from or to firm.
+// GetPendingList returns the key of the entries that started or ended a pending transfer from firm, or a reservation to it.
 func GetPendingList(firm protocol.FirmID) protocol.AccountID {
 	return protocol.NewAccountID(pendingFirm, uint64(firm))
 }
@@ -58,7 +58,7 @@ func BuildPostings(rows []execution.Row, firstRow uint64) Postings {
 		}
 		for side, firm := range row.Firms {
 			cursor := uint64(NewCursor(rowNumber, side))
-			if row.IsPendingEvent() && (side == execution.SideDebit || firm != row.Firms[execution.SideDebit]) {
+			if side == execution.SideDebit && row.IsPendingEvent() || firm != row.Firms[execution.SideDebit] && row.IsReservationEvent() {
 				postings.Accounts = append(postings.Accounts, sortedruns.Record{Key: uint64(GetPendingList(firm)), Value: cursor})
 			}
 			if !row.HasMovement(side) {

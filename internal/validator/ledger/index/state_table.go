@@ -34,21 +34,27 @@ func (x *Index) flushStateChanges(blocks execution.Overlay) error {
 		}
 		return statetable.Merge(inputs...)
 	}
-	reservedAmounts, _ := iterateRange(execution.ReservedAmountKeys).ReadRows(math.MaxInt) // Rows in memory give no error.
-	x.reservedAmounts.addRows(reservedAmounts, x.reservedAmountCapacity)
+	for kind, cache := range x.accountAmounts {
+		rows, _ := iterateRange(kind.GetKeys()).ReadRows(math.MaxInt) // Rows in memory give no error.
+		cache.addRows(rows, x.accountAmountCapacity)
+	}
 	return x.stateRuns.Add(iterateRange(statetable.AllKeys))
 }
 
 // ClearStateTable deletes every row. It has the conditions of AddBalances.
 func (x *Index) ClearStateTable() error {
-	x.reservedAmounts.clearAmounts()
+	for _, cache := range x.accountAmounts {
+		cache.clearAmounts()
+	}
 	return x.stateRuns.Clear()
 }
 
 // AddStateRows stores ascending rows. It has the conditions of AddBalances.
 func (x *Index) AddStateRows(rows []statetable.Row) error {
 	defer x.requestMerges()
-	x.reservedAmounts.addRows(rows, x.reservedAmountCapacity)
+	for _, cache := range x.accountAmounts {
+		cache.addRows(rows, x.accountAmountCapacity)
+	}
 	return x.stateRuns.Add(statetable.IterateSlice(rows))
 }
 

@@ -125,7 +125,7 @@ func (v *View) ReadEntries(batch *execution.Batch) ([]execution.EntryState, exec
 	entries := make([]execution.EntryState, len(keys))
 	for index := range entries {
 		entries[index] = execution.EntryState{Balances: [2]execution.StoredBalance(balances[2*index:]), IsDuplicate: rows[index] != idindex.NoRow}
-		if entries[index].Reservation, err = batch.Entries[index].FindAnsweredReservation(v); err != nil {
+		if entries[index].Pending, err = batch.Entries[index].FindEndedTransfer(v); err != nil {
 			return nil, nil, err
 		}
 	}

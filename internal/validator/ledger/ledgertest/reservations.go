@@ -28,3 +28,12 @@ func (b *Builder) BuildSuspension(firm protocol.FirmID, isSuspended bool) *proto
 	}
 	return b.BuildGovernance(protocol.Action{Type: protocol.ActionResumeFirm, Firm: firm})
 }
+
+// NewQueueable returns one that can settle up to the block at lastHeight.
+func (b *Builder) NewQueueable(debit, credit protocol.AccountID, amount protocol.Amount, priority protocol.Priority, lastHeight uint64) protocol.Transfer {
+	return protocol.NewQueueable(b.NewTransfer(debit, credit, amount), GetTimestamp(lastHeight), priority)
+}
+
+func (b *Builder) BuildCancellation(queued protocol.Transfer) *protocol.Transaction {
+	return b.BuildPayment(protocol.NewCancellation(b.newID(), &queued))
+}

@@ -21,7 +21,7 @@ func (q *Reader) GetAccount(id protocol.AccountID) (account Account, head *execu
 				return Account{}, ErrNotFound
 			}
 			stored, err := r.FindBalance(id)
-			reserved, reservedErr := r.ReadReservedAmounts([]protocol.AccountID{id}, nil)
+			reserved, reservedErr := r.ReadAccountAmounts(execution.ReservedAmount, []protocol.AccountID{id}, nil)
 			if isExact = r.IsExact(); err != nil || reservedErr != nil || !isExact {
 				return Account{}, cmp.Or(err, reservedErr)
 			}

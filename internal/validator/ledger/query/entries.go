@@ -49,8 +49,8 @@ func (r *historyReader) readContent(row *execution.EntryRow, content codec.Messa
 
 // readTransfer decodes the transfer of row, of any kind, into transfer.
 func (r *historyReader) readTransfer(row *execution.EntryRow, transfer *protocol.Transfer) error {
-	if row.Kind == execution.KindRelease {
-		*transfer = row.GetRelease(r.head.Registry)
+	if row.IsLedgerEnding() {
+		*transfer = row.GetLedgerEnding(r.head.Registry)
 		return nil
 	}
 	return r.readContent(row, row.GetTransferMessage(transfer))

@@ -16,7 +16,7 @@ func (r *historyReader) buildMovement(cursor Cursor, row *execution.EntryRow) (M
 		return Movement{}, err
 	}
 	movement := Movement{Cursor: cursor, Position: row.GetPosition(), Timestamp: timestamp, Balance: row.Balances[cursor.GetSide()]}
-	if !row.IsPayment() {
+	if !row.IsPayment() && row.Kind != execution.KindSettlementMovement {
 		movement.Account, movement.Amount = row.GetAdjustment()
 		movement.Currency = r.head.Registry.FindAccountRange(movement.Account).Currency
 		if row.Content.Length == 0 {
@@ -29,8 +29,8 @@ func (r *historyReader) buildMovement(cursor Cursor, row *execution.EntryRow) (M
 		movement.AgentFirm, movement.AgentTransfer = agentRow.GetKey().Firm, new(protocol.Transfer)
 		return movement, r.readTransfer(row, movement.AgentTransfer)
 	}
-	transfer := new(protocol.Transfer)
-	if err := r.readTransfer(row, transfer); err != nil {
+	transfer, err := r.readPayment(row)
+	if err != nil {
 		return Movement{}, err
 	}
 	movement.Transfer, movement.Currency = transfer, transfer.Currency
@@ -39,6 +39,21 @@ func (r *historyReader) buildMovement(cursor Cursor, row *execution.EntryRow) (M
 		movement.Account, movement.Amount = transfer.Credit, transfer.Amount
 	}
 	return movement, nil
+}
+
+// readPayment returns the transfer of a row that moved money between two accounts. A payee does not choose whether a payment is
+// queueable, so it gets that as a plain one, with the payer's reference.
+func (r *historyReader) readPayment(row *execution.EntryRow) (_ *protocol.Transfer, err error) {
+	if row.Kind == execution.KindSettlementMovement {
+		if row, _, err = r.findEntryRow(row.GetKey()); err != nil {
+			return nil, fmt.Errorf("read the queued payment of a settlement: %w", err)
+		}
+	}
+	transfer := new(protocol.Transfer)
+	if err = r.readTransfer(row, transfer); transfer.Kind == protocol.TransferQueueable {
+		transfer.Kind, transfer.QueueUntil, transfer.Priority = protocol.TransferPlain, 0, protocol.PriorityNormal
+	}
+	return transfer, err
 }
 
 func (r *historyReader) readMovement(cursor Cursor) (Movement, error) {

@@ -128,10 +128,14 @@ func (r *historyReader) buildEntryTree(height uint64) (*entryTree, error) {
 		return nil, err
 	}
 	salts, leaves := make([]protocol.Hash, 0, len(rows)), make([]protocol.Hash, 0, len(rows))
-	for index := 0; index < len(rows) && rows[index].Kind == execution.KindRelease; index++ {
-		salt, _, leaf := rows[index].HashRelease(r.config.Network, r.config.Genesis.State.Salt, r.head.Registry, height)
-		salts, leaves = append(salts, salt), append(leaves, leaf)
+	// The ledger's own entries precede and follow those of the batches.
+	addLedgerEndings := func() {
+		for len(leaves) < len(rows) && rows[len(leaves)].IsLedgerEnding() {
+			salt, _, leaf := rows[len(leaves)].HashLedgerEnding(r.config.Network, r.config.Genesis.State.Salt, r.head.Registry, height)
+			salts, leaves = append(salts, salt), append(leaves, leaf)
+		}
 	}
+	addLedgerEndings()
 	for batchIndex, address := range record.BatchAddresses {
 		batch, err := r.parseBatch(height, record, batchIndex)
 		if err != nil {
@@ -139,14 +143,14 @@ func (r *historyReader) buildEntryTree(height uint64) (*entryTree, error) {
 		}
 		for _, entry := range execution.ListEntries(r.config.Network, batch) {
 			// An entry without a position has no row.
-			if len(leaves) == len(rows) || record.ResolveAddress(rows[len(leaves)].Content) != address+store.RecordHeaderBytes+entry.Content.Address {
+			if len(leaves) == len(rows) || rows[len(leaves)].IsLedgerEnding() || record.ResolveAddress(rows[len(leaves)].Content) != address+store.RecordHeaderBytes+entry.Content.Address {
 				continue
 			}
 			salt := entry.Transaction.DeriveEntrySalt(r.config.Network, int(entry.Index))
 			salts, leaves = append(salts, salt), append(leaves, protocol.HashEntry(r.config.Network, salt, entry.ContentHash, rows[len(leaves)].Result))
 		}
 	}
-	if len(leaves) != len(rows) {
+	if addLedgerEndings(); len(leaves) != len(rows) {
 		return nil, fmt.Errorf("block %d has %d entry rows, but its batches match %d", height, len(rows), len(leaves))
 	}
 	return &entryTree{height: height, salts: salts, merkle: protocol.NewMerkleTree(r.config.Network, leaves)}, nil

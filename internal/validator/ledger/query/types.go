@@ -25,9 +25,9 @@ type Entry struct {
 	Operation *protocol.Operation
 }
 
-// GetOwner returns the firm to which the entry's ID belongs. That is the firm of Key, except for a release.
+// GetOwner returns the firm to which the entry's ID belongs. That is the firm of Key, except for an ending that the ledger wrote.
 func (e *Entry) GetOwner() protocol.FirmID {
-	if e.Transfer != nil && e.Transfer.Kind == protocol.TransferRelease {
+	if e.Transfer != nil && e.Transfer.Kind.IsLedgerEnding() {
 		return e.Transfer.GetOwner()
 	}
 	return e.Key.Firm
@@ -46,7 +46,7 @@ type Movement struct {
 	Currency  protocol.Currency
 	Amount    protocol.Amount // negative for a debit
 	Balance   protocol.Amount // of Account, after this movement
-	// Transfer is nil for funding and defunding. Its ID belongs to Transfer.GetOwner().
+	// Transfer is nil for funding and defunding. Its ID belongs to Transfer.GetOwner(). A queueable transfer appears as a plain one.
 	Transfer *protocol.Transfer
 	// AgentTransfer is the funding or defunding of a settlement agent. Its ID belongs to AgentFirm.
 	AgentTransfer *protocol.Transfer

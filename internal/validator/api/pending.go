@@ -10,6 +10,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -23,15 +24,15 @@ func (s *Server) readEnding(c *call, key protocol.TransferKey) (ending *ledger.E
 	return ending, head, err
 }
 
-// waitForEnding returns the ending of the reservation that the path names, if that has one within wait. Whoever may read the
-// reservation may read its ending.
+// waitForEnding returns the ending of the pending transfer that the path names, if that has one within wait. Whoever may read the
+// transfer may read its ending.
 func (s *Server) waitForEnding(c *call, wait time.Duration) (*ledger.Entry, error) {
-	reservation, err := s.findTransfer(c)
+	pending, err := s.findTransfer(c)
 	if err != nil {
 		return nil, err
 	}
-	if reservation.Result != protocol.ResultReserved {
-		return nil, newProblem(wire.CodeInvalidRequest, "ID %s has result %s; only a transfer with result reserved has an ending", reservation.Key.ID, reservation.Result)
+	if !pending.Result.IsPending() {
+		return nil, newProblem(wire.CodeInvalidRequest, "ID %s has result %s; only a transfer with result reserved or queued has an ending", pending.Key.ID, pending.Result)
 	}
 	if wait > 0 {
 		if err := s.acquireStream(c); err != nil {
@@ -41,12 +42,12 @@ func (s *Server) waitForEnding(c *call, wait time.Duration) (*ledger.Entry, erro
 	ctx, cancel := context.WithTimeout(c.request.Context(), wait)
 	defer cancel()
 	for {
-		ending, head, err := s.readEnding(c, reservation.Key)
+		ending, head, err := s.readEnding(c, pending.Key)
 		if !errors.Is(err, ledger.ErrNotFound) {
 			return ending, err
 		}
 		if ctx.Err() != nil || c.gateErr != nil {
-			return nil, c.reportAbsence(head, "reservation %s of firm %d is still open at height %d", reservation.Key.ID, reservation.Key.Firm, head.Header.Height)
+			return nil, c.reportAbsence(head, "transfer %s of firm %d is still %s at height %d", pending.Key.ID, pending.Key.Firm, pending.Result, head.Header.Height)
 		}
 		if err := s.waitForNextBlock(ctx, c, head.Header.Height); err != nil {
 			return nil, err
@@ -62,7 +63,7 @@ func (s *Server) getEnding(c *call) error {
 	return c.writeJSON(http.StatusOK, convertEntry(ending))
 }
 
-// proveEnding is proveTransfer for the ending of the reservation that the path names.
+// proveEnding is proveTransfer for the ending of the pending transfer that the path names.
 func (s *Server) proveEnding(c *call) (*protocol.EntryProof, *wire.Block, error) {
 	ending, err := s.waitForEnding(c, 0)
 	if err != nil {
@@ -97,50 +98,71 @@ func (s *Server) getPendingFeed(c *call) error {
 	return s.writeEntryPage(c, start, "transfers", readPage, func(entry *ledger.Entry) (any, error) { return convertEntry(entry), nil })
 }
 
-func (c *call) getReservationCursor() (cursor execution.ListCursor) {
+func (c *call) getPendingCursor() (cursor execution.ListCursor) {
 	if !c.query.Has("cursor") {
 		return cursor
 	}
 	encoded, err := hex.DecodeString(c.query.Get("cursor"))
 	if err != nil || codec.Decode(encoded, &cursor) != nil {
-		c.failParameter("cursor %.40q is not the next of a page of reservations", c.query.Get("cursor"))
+		c.failParameter("cursor %.40q is not the next of a page of this list", c.query.Get("cursor"))
 	}
 	return cursor
 }
 
 func (s *Server) listReservations(c *call) error {
-	firm, limit, start := c.getFirm(), int(c.getLimit(wire.MaxPageLength)), c.getReservationCursor()
-	direction := wire.Direction(c.query.Get("direction"))
-	if c.query.Has("direction") && direction != wire.DirectionIncoming && direction != wire.DirectionOutgoing {
+	list := query.IncomingReservations
+	switch direction := wire.Direction(c.query.Get("direction")); {
+	case direction == wire.DirectionOutgoing:
+		list = query.OutgoingReservations
+	case c.query.Has("direction") && direction != wire.DirectionIncoming:
 		c.failParameter("direction is %.16q, expected %s or %s", direction, wire.DirectionIncoming, wire.DirectionOutgoing)
 	}
+	return s.writePendingPage(c, list, "reservations")
+}
+
+func (s *Server) listQueue(c *call) error {
+	return s.writePendingPage(c, query.QueuedPayments, "payments")
+}
+
+// writePendingPage answers with a page of list, whose elements are in the field listName.
+func (s *Server) writePendingPage(c *call, list query.PendingList, listName string) error {
+	firm, limit, start := c.getFirm(), int(c.getLimit(wire.MaxPageLength)), c.getPendingCursor()
 	if err := s.checkFirm(c, firm); err != nil {
 		return err
 	}
 	if err := s.acquireStream(c); err != nil {
 		return err
 	}
-	page, err := s.ledger.ListReservations(firm, direction != wire.DirectionOutgoing, start, limit)
+	page, err := s.ledger.ListPending(firm, list, start, limit)
 	if err != nil {
 		return err
 	}
-	c.holdPage(recordBytes * len(page.Reservations))
-	if err := c.chargeReads(len(page.Reservations) / movementsPerRead); err != nil {
+	c.holdPage(recordBytes * len(page.Transfers))
+	if err := c.chargeReads(len(page.Transfers) / movementsPerRead); err != nil {
 		return err
 	}
 	fields := wire.ReservationHead{Height: page.Head.Header.Height}
 	if page.HasMore {
 		fields.Next = hex.EncodeToString(codec.Encode(&page.Next))
 	}
-	return c.writeJSONList(fields, "reservations", func(emit func(any) error) error {
-		for _, open := range page.Reservations {
-			payment := protocol.Transfer{
-				ID: open.ID, Debit: open.Debit, Credit: open.Credit, Currency: page.Head.Registry.FindAccountRange(open.Debit).Currency, Amount: open.Amount,
-			}
-			if err := emit(&wire.Reservation{Position: open.Position, Transfer: protocol.NewReservation(payment, open.Deadline, open.HashLock)}); err != nil {
+	return c.writeJSONList(fields, listName, func(emit func(any) error) error {
+		for _, open := range page.Transfers {
+			if err := emit(&wire.Reservation{Position: open.Position, Transfer: open.BuildTransfer(page.Head.Registry.FindAccountRange(open.Debit).Currency)}); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// hasSettledLater reports whether entry is a pending transfer that a post or settlement has ended.
+func (s *Server) hasSettledLater(c *call, entry *ledger.Entry) (bool, error) {
+	if !entry.Result.IsPending() {
+		return false, nil
+	}
+	ending, _, err := s.readEnding(c, entry.Key)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && ending.Result == protocol.ResultSettled, err
 }

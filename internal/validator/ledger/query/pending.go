@@ -15,13 +15,13 @@ func (r *historyReader) findEndingRow(key protocol.TransferKey) (_ *execution.En
 	}
 	row, rowNumber, err := r.findKeyRow(execution.GetEndingKey(key))
 	if err == nil && row.Kind == execution.KindEnding {
-		rowNumber -= min(rowNumber, row.GetAnswerDistance())
+		rowNumber -= min(rowNumber, row.GetEndingDistance())
 		row, err = r.readRow(rowNumber)
 	}
 	return row, rowNumber, err
 }
 
-// GetEnding is GetEntry for the post, void or release that ended the pending transfer with key. It gives ErrNotFound while that is open.
+// GetEnding is GetEntry for the entry that ended the pending transfer with key. It gives ErrNotFound while that is open.
 func (q *Reader) GetEnding(key protocol.TransferKey) (entry *Entry, head *execution.Head, err error) {
 	entry, err = readHistory(q, func(r *historyReader) (*Entry, error) {
 		head = r.head
@@ -49,7 +49,7 @@ func (q *Reader) GetEndingProof(key protocol.TransferKey) (*protocol.EntryProof,
 	})
 }
 
-// ReadPendingFeed returns up to limit entries that started or ended a pending transfer from or to firm, and whose cursor is at least start.
+// ReadPendingFeed returns up to limit entries that started or ended a pending transfer from firm or a reservation to it, and whose cursor is at least start.
 func (q *Reader) ReadPendingFeed(firm protocol.FirmID, start Cursor, limit int) (*EntryPage, error) {
 	return readHistory(q, func(r *historyReader) (*EntryPage, error) {
 		// No block without the postings of lists has a pending transfer.
@@ -61,25 +61,32 @@ func (q *Reader) ReadPendingFeed(firm protocol.FirmID, start Cursor, limit int) 
 	})
 }
 
-// ReservationPage is a part of a firm's open reservations at Head.
-type ReservationPage struct {
-	execution.ReservationPage
+// PendingPage is a part of a firm's open pending transfers at Head.
+type PendingPage struct {
+	execution.PendingPage
 	// HasMore may hold although the following page is empty.
 	HasMore bool
 	Head    *execution.Head
 }
 
-// ListReservations returns up to limit open reservations from start on: those to firm by payer and ID, or those of firm by deadline.
-func (q *Reader) ListReservations(firm protocol.FirmID, isIncoming bool, start execution.ListCursor, limit int) (*ReservationPage, error) {
-	listPage, limit := execution.ListOutgoingReservations, min(max(limit, 1), MaxPageMovements)
-	if isIncoming {
-		listPage = execution.ListIncomingReservations
-	}
+// PendingList is one of a firm's lists of open pending transfers.
+type PendingList func(table execution.StateTable, firm protocol.FirmID, start execution.ListCursor, limit int) (execution.PendingPage, error)
+
+// The lists. The first is by payer and ID, and the others are by deadline and position.
+var (
+	IncomingReservations PendingList = execution.ListIncomingReservations
+	OutgoingReservations PendingList = execution.ClassReserved.ListOutgoing
+	QueuedPayments       PendingList = execution.ClassQueued.ListOutgoing
+)
+
+// ListPending returns up to limit transfers of firm's list from start on.
+func (q *Reader) ListPending(firm protocol.FirmID, list PendingList, start execution.ListCursor, limit int) (*PendingPage, error) {
+	limit = min(max(limit, 1), MaxPageMovements)
 	for {
 		view, head := q.config.GetView()
-		page, err := listPage(view, firm, start, limit)
+		page, err := list(view, firm, start, limit)
 		if view.IsExact() {
-			return &ReservationPage{ReservationPage: page, HasMore: len(page.Reservations) == limit, Head: head}, err
+			return &PendingPage{PendingPage: page, HasMore: len(page.Transfers) == limit, Head: head}, err
 		}
 	}
 }
@@ -90,7 +97,7 @@ func fillReservedAmounts(view *index.View, accounts []Account) error {
 	for index := range accounts {
 		ids[index] = accounts[index].ID
 	}
-	amounts, err := view.ReadReservedAmounts(ids, nil)
+	amounts, err := view.ReadAccountAmounts(execution.ReservedAmount, ids, nil)
 	for index, amount := range amounts {
 		accounts[index].Reserved = amount
 	}

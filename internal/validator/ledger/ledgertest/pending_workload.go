@@ -14,11 +14,11 @@ type modelStep struct {
 	apply       func([]execution.Outcome) []protocol.Result
 }
 
-func (m *ReservationModel) chooseAccount() protocol.AccountID {
+func (m *PendingModel) chooseAccount() protocol.AccountID {
 	return NewAccount(protocol.FirmID(m.Random.IntN(modelFirmCount)), m.Random.Uint64N(modelAccountsPerFirm))
 }
 
-func (m *ReservationModel) generateTransfer() protocol.Transfer {
+func (m *PendingModel) generateTransfer() protocol.Transfer {
 	for {
 		if debit, credit := m.chooseAccount(), m.chooseAccount(); debit != credit {
 			return m.NewTransfer(debit, credit, 1+protocol.Amount(m.Random.IntN(1<<m.Random.IntN(11))))
@@ -32,9 +32,17 @@ func getPreimage(id protocol.TransferID) (preimage protocol.Preimage) {
 	return preimage
 }
 
-func (m *ReservationModel) generateReservation() protocol.Transfer {
+func (m *PendingModel) chooseDeadline() protocol.Time {
 	delays := []protocol.Time{-1, 0, 999, 1000, 2000, 2000, 3500, 9000, 20_000, protocol.MaxPendingMillis + 1}
-	reservation := protocol.NewReservation(m.generateTransfer(), m.timestamp+delays[m.Random.IntN(len(delays))], nil)
+	return m.timestamp + delays[m.Random.IntN(len(delays))]
+}
+
+func (m *PendingModel) chooseRecent(sent []protocol.Transfer) *protocol.Transfer {
+	return &sent[len(sent)-1-m.Random.IntN(min(len(sent), 1<<m.Random.IntN(7)))]
+}
+
+func (m *PendingModel) generateReservation() protocol.Transfer {
+	reservation := protocol.NewReservation(m.generateTransfer(), m.chooseDeadline(), nil)
 	if m.Random.IntN(3) == 0 {
 		reservation.HashLock = new(protocol.ComputeHashLock(getPreimage(reservation.ID)))
 	}
@@ -43,8 +51,8 @@ func (m *ReservationModel) generateReservation() protocol.Transfer {
 }
 
 // generateAnswer answers a recent reservation, which may have ended or have been rejected, and sometimes makes a mistake.
-func (m *ReservationModel) generateAnswer() protocol.Transfer {
-	reservation := &m.sent[len(m.sent)-1-m.Random.IntN(min(len(m.sent), 1<<m.Random.IntN(7)))]
+func (m *PendingModel) generateAnswer() protocol.Transfer {
+	reservation := m.chooseRecent(m.sent)
 	answer := protocol.NewVoid(m.newID(), reservation)
 	if m.Random.IntN(3) > 0 {
 		answer = protocol.NewPost(answer.ID, reservation, max(reservation.Amount>>m.Random.IntN(2), 1), new(getPreimage(reservation.ID)))
@@ -74,14 +82,17 @@ func (m *ReservationModel) generateAnswer() protocol.Transfer {
 	return answer
 }
 
-func (m *ReservationModel) newTransferStep(transaction *protocol.Transaction) modelStep {
+func (m *PendingModel) newTransferStep(transaction *protocol.Transaction) modelStep {
 	m.earlier = append(m.earlier, transaction)
 	return modelStep{transaction, func(outcomes []execution.Outcome) []protocol.Result {
-		return []protocol.Result{m.applyTransfer(&transaction.Transfers[0], outcomes[0])}
+		if m.isRevoked[transaction.PublicKey] {
+			return nil
+		}
+		return []protocol.Result{m.applyTransfer(&transaction.Transfers[0], transaction.PublicKey, outcomes[0])}
 	}}
 }
 
-func (m *ReservationModel) generateAgentStep() modelStep {
+func (m *PendingModel) generateAgentStep() modelStep {
 	transfer := m.generateTransfer()
 	return modelStep{m.BuildFunding(transfer.Debit, -transfer.Amount), func([]execution.Outcome) []protocol.Result {
 		if m.isSuspended[transfer.Debit.Firm()] {
@@ -91,8 +102,8 @@ func (m *ReservationModel) generateAgentStep() modelStep {
 	}}
 }
 
-func (m *ReservationModel) generateStep() modelStep {
-	switch choice := m.Random.IntN(40); {
+func (m *PendingModel) generateStep() modelStep {
+	switch choice := m.Random.IntN(68); {
 	case choice < 16 || len(m.sent) == 0:
 		return m.newTransferStep(m.BuildPayment(m.generateReservation()))
 	case choice < 28:
@@ -104,11 +115,15 @@ func (m *ReservationModel) generateStep() modelStep {
 		return modelStep{m.BuildGroup(nil, slices.Clone(legs)...), func([]execution.Outcome) []protocol.Result { return m.applyGroup(legs) }}
 	case choice < 38:
 		return m.generateAgentStep()
+	case choice < 60 || len(m.sentQueueables) == 0:
+		return m.generateQueueableStep()
+	case choice < 66:
+		return m.newTransferStep(m.BuildPayment(m.generateCancellation()))
 	}
 	return modelStep{m.earlier[m.Random.IntN(len(m.earlier))], nil} // a retry takes no position
 }
 
-func (m *ReservationModel) generateProposalStep() modelStep {
+func (m *PendingModel) generateProposalStep() modelStep {
 	transfer, settled := m.generateTransfer(), []protocol.Result{protocol.ResultSettled}
 	account, amount := transfer.Debit, transfer.Amount
 	firm := protocol.FirmID(max(slices.Index(m.isSuspended[:], true), 0))
@@ -133,7 +148,7 @@ func (m *ReservationModel) generateProposalStep() modelStep {
 }
 
 // CommitRandomBlock commits a block of about entryCount entries, and compares their results with the model's.
-func (m *ReservationModel) CommitRandomBlock(entryCount int) {
+func (m *PendingModel) CommitRandomBlock(entryCount int) {
 	m.T.Helper()
 	m.timestamp = GetTimestamp(m.chain.Head().Header.Height + 1)
 	var steps []modelStep
@@ -142,6 +157,9 @@ func (m *ReservationModel) CommitRandomBlock(entryCount int) {
 	}
 	if entryCount > 0 && m.Random.IntN(2) == 0 {
 		steps = slices.Insert(steps, m.Random.IntN(entryCount), m.generateProposalStep())
+	}
+	if entryCount > 0 && m.Random.IntN(8) == 0 {
+		steps = slices.Insert(steps, m.Random.IntN(entryCount), m.generateRevocationStep())
 	}
 	var batches []*protocol.Batch
 	for chunk := range slices.Chunk(steps, 1+entryCount/3) {
@@ -167,7 +185,5 @@ func (m *ReservationModel) CommitRandomBlock(entryCount int) {
 			outcomes = outcomes[1:]
 		}
 	}
-	if len(outcomes) > 0 {
-		m.T.Fatalf("the outcomes %+v are of no transaction", outcomes)
-	}
+	m.applySettlements(outcomes)
 }

@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// This file has what the commands of reservations and of queues share.
+
+const examplePendingID = "6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa"
+
+const pendingExitStatuses = `An ID takes effect at most once, so repeating the command with the same --id is safe.
+
+Exit status: 0 if it took effect; 1 if nothing was sent; 4 if it was rejected or refused; 5 if the outcome is
+unknown, in which case run the command again with the same --id.`
+
+// parseDeadline accepts an RFC 3339 time, or a duration from now unless isRepeatable.
+func parseDeadline(text string, isRepeatable bool) (protocol.Time, error) {
+	if deadline, err := time.Parse(time.RFC3339, text); err == nil {
+		return protocol.Time(deadline.UnixMilli()), nil
+	}
+	duration, err := time.ParseDuration(text)
+	switch {
+	case err != nil || duration <= 0:
+		return 0, fmt.Errorf("--until is %q, expected a time such as 2027-01-31T17:00:00Z or a positive duration such as 10m", text)
+	case isRepeatable:
+		return 0, fmt.Errorf("--until is the duration %s, but a repetition with --id needs the same deadline; give a time such as %s",
+			text, time.Now().Add(duration).UTC().Format(time.RFC3339))
+	}
+	return protocol.Time(time.Now().Add(duration).UnixMilli()), nil
+}
+
+// addCreationFlags makes command send the result of buildTransfer for the payment and the deadline of its flags.
+func addCreationFlags(command *cobra.Command, buildTransfer func(protocol.Transfer, protocol.Time) protocol.Transfer) {
+	var options sendOptions
+	var until string
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		deadline, err := parseDeadline(until, command.Flags().Changed("id"))
+		if err != nil {
+			return err
+		}
+		payment, err := options.parseTransfer(command)
+		if err != nil {
+			return err
+		}
+		return options.sendParsedTransfer(command, buildTransfer(payment, deadline))
+	}
+	options.addSingleTransferFlags(command)
+	options.addEncryptionFlags(command)
+	options.addAccountFlags(command)
+	command.Flags().StringVar(&until, "until", "", "deadline, as an RFC 3339 `time`, or without --id as a duration such as 10m")
+	cli.RequireFlags(command, "from", "to", "currency", "until")
+}
+
+// newEndingCommand returns a command that sends the result of buildEnding for the result of readPending, whose ID is its argument.
+func newEndingCommand(options *sendOptions, readPending func(*client.Client, context.Context, protocol.TransferKey) (*protocol.Transfer, error),
+	buildEnding func(*cobra.Command, protocol.TransferID, *protocol.Transfer) (protocol.Transfer, error),
+) *cobra.Command {
+	var key protocol.TransferKey
+	command := &cobra.Command{Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
+		if err := key.ID.UnmarshalText([]byte(arguments[0])); err != nil {
+			return err
+		}
+		id, err := options.parseID(command)
+		if err != nil {
+			return err
+		}
+		pending, err := queryLedger(command, &options.connection, func(ledger *client.Client, ctx context.Context) (*protocol.Transfer, error) {
+			pending, err := readPending(ledger, ctx, key)
+			return pending, options.wrapOriginalError(err)
+		})
+		if err != nil {
+			return fmt.Errorf("read transfer %s: %w", key.ID, err)
+		}
+		ending, err := buildEnding(command, id, pending)
+		if err != nil {
+			return err
+		}
+		return options.sendParsedTransfer(command, ending)
+	}}
+	options.connection.Timeout = defaultSendTimeout
+	options.addSubmissionFlags(command)
+	addFirmFlag(command, &key.Firm, "`ID` of the paying firm")
+	return command
+}
+
+// newWaitCommand returns that of the command parentName, whose pending transfers are called noun.
+func newWaitCommand(parentName, noun string) *cobra.Command {
+	connection := cli.Connection{Timeout: defaultSendTimeout}
+	var key protocol.TransferKey
+	command := &cobra.Command{
+		Use:   "wait ID",
+		Short: "Wait for the entry that ends a " + noun + ", and show it",
+		Long: `Wait for the entry that ends a ` + noun + `, and show it.
+
+Exit status: 0 if it settled; 4 if it was voided or cancelled, or timed out; 5 if no ending was seen within --timeout.`,
+		Example: "  dovetail " + parentName + " wait --devnet devnet --firm 0 " + examplePendingID,
+		Args:    cobra.ExactArgs(1),
+		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
+			if err := key.ID.UnmarshalText([]byte(arguments[0])); err != nil {
+				return err
+			}
+			ending, err := ledger.WaitForEnding(ctx, key)
+			if err != nil && ctx.Err() != nil {
+				return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("the %s may still be open: %w", noun, err)}
+			} else if err != nil {
+				return err
+			}
+			if err := cli.Print(command, ending, func(output io.Writer) { writeTransferRecord(output, ending) }); err != nil || ending.Status == client.StatusSettled {
+				return err
+			}
+			return &cli.ExitError{Status: exitTransferNotSettled, Err: fmt.Errorf("the %s ended as %s", noun, ending.Status)}
+		}),
+	}
+	connection.AddFlags(command)
+	addFirmFlag(command, &key.Firm, "`ID` of the paying firm")
+	return command
+}
+
+func newPendingHistoryCommand(parentName string) *cobra.Command {
+	var firm protocol.FirmID
+	command := &cobra.Command{
+		Use:     "history",
+		Short:   "List the reservations to and from a firm, its queued payments, and their endings",
+		Example: "  dovetail " + parentName + " history --devnet devnet --firm 0 --from-height 100",
+	}
+	addFirmFlag(command, &firm, "`ID` of the firm")
+	addListFlags(command, func(ctx context.Context, ledger *client.Client, query client.ListQuery) (client.Checkpoint, error) {
+		page, err := ledger.GetPendingFeed(ctx, client.FeedQuery{Firm: firm, Cursor: query.Cursor, FromHeight: query.FromHeight})
+		if err != nil {
+			return client.Checkpoint{}, err
+		}
+		return page.Checkpoint, printElements(command, page.Transfers, writeRecordLine)
+	})
+	return command
+}
+
+func writePendingLine(output io.Writer, open *client.Reservation) {
+	fmt.Fprintf(output, "%d/%d  %s  %s\n", open.Position.Height, open.Position.Index, open.Transfer.ID, describePayment(&open.Transfer))
+}
+
+// describeEnding returns the ending of pending, or else pending, and a line about it.
+func describeEnding(ctx context.Context, ledger *client.Client, pending *client.TransferRecord) (*client.TransferRecord, string) {
+	ending, err := ledger.GetEnding(ctx, protocol.TransferKey{Firm: pending.Firm, ID: pending.ID}, 0)
+	switch {
+	case client.GetCode(err) == client.CodeNotFound:
+		return pending, "none yet"
+	case err != nil:
+		return pending, fmt.Sprint("unknown: ", err)
+	}
+	return ending, fmt.Sprintf("%s at height %d, index %d", ending.Status, ending.Position.Height, ending.Position.Index)
+}
+
+// describePendingStep returns what the start or the ending of a pending transfer adds to describePayment.
+func describePendingStep(transfer *protocol.Transfer) string {
+	switch {
+	case transfer.Kind == protocol.TransferQueueable:
+		return fmt.Sprintf(" with %s priority, queueable until %s", transfer.Priority, wire.FormatTime(transfer.QueueUntil))
+	case transfer.Kind.ConcernsQueue():
+		return fmt.Sprintf(" as the %s of queued payment %s", transfer.Kind, transfer.GetPaymentKey().ID)
+	case transfer.Kind != protocol.TransferReservation:
+		return fmt.Sprintf(" as the %s of reservation %s", transfer.Kind, transfer.GetPaymentKey().ID)
+	case transfer.HashLock != nil:
+		return fmt.Sprintf(" as a reservation until %s with hash lock %s", wire.FormatTime(transfer.ReserveUntil), transfer.HashLock)
+	}
+	return " as a reservation until " + wire.FormatTime(transfer.ReserveUntil)
+}

@@ -1,0 +1,249 @@
+package execution
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// After its last batch, a block examines a bounded part of the queues, and settles what it can of that part. docs/results.md has the rules.
+
+// queueLimits bound the work of one block's examination.
+type queueLimits struct {
+	// listedCounts are the accounts that it takes from the firms' lists of each kind.
+	listedCounts [accountListCount]int
+	// accountCount includes the payees whose queues it adds.
+	accountCount, paymentCount int
+}
+
+var defaultQueueLimits = queueLimits{listedCounts: [...]int{listReady: 256, listSweep: 128}, accountCount: 512, paymentCount: protocol.MaxSettlements}
+
+const (
+	// sweepPeriod is the number of blocks between two that take accounts from listSweep.
+	sweepPeriod = 32
+	// maxQueueBalance bounds the magnitude of a balance that a settlement changes, and is the highest sum of one block's settlements.
+	maxQueueBalance = protocol.MaxSettlements * protocol.MaxQueuedAmount
+)
+
+// notifyQueues follows an operation of signer whose actions have settled.
+func (x *blockRun) notifyQueues(signer protocol.FirmID, actions []protocol.Action) {
+	for index := range actions {
+		action, firm := &actions[index], signer
+		if action.Type == protocol.ActionRemoveFirm {
+			firm = action.Firm
+		}
+		switch {
+		case action.Type == protocol.ActionSetCreditLimit:
+			x.changedLimitAccounts = append(x.changedLimitAccounts, action.Account)
+		case (action.Type == protocol.ActionRevokeKey || action.Type == protocol.ActionRemoveFirm) && x.hasOutgoing(ClassQueued, firm):
+			x.firms[firm].hasRevokedKey, x.firms[firm].revokedStart = true, ListCursor{}
+		}
+	}
+}
+
+// settleQueues follows the block's last signed entry.
+func (x *blockRun) settleQueues() error {
+	if !slices.ContainsFunc(x.firms, func(firm firmSummary) bool {
+		return firm.outgoing[ClassQueued].count > 0 || firm.accountLists != [accountListCount]accountList{}
+	}) {
+		return nil
+	}
+	s := &queueStore{blockRun: x, queues: make(map[protocol.AccountID]*changedQueue)}
+	s.pushReady(slices.Concat(s.linkQueues(), s.listWokenAccounts(), x.changedLimitAccounts))
+	accounts := s.popAccounts(listReady, x.queueLimits.listedCounts[listReady])
+	if x.Height%sweepPeriod == 0 || x.Registry != x.parentRegistry {
+		swept := s.popAccounts(listSweep, x.queueLimits.listedCounts[listSweep])
+		for _, account := range swept {
+			s.pushAccount(listSweep, account)
+		}
+		accounts = append(accounts, swept...)
+	}
+	e := &examination{queueStore: s, participants: make(map[protocol.AccountID]*participant)}
+	for _, account := range accounts {
+		e.addPayer(account)
+	}
+	if e.loadCandidates(); x.err != nil {
+		return x.err
+	}
+	e.settlePayments(selectPayments(e.candidates))
+	s.storeQueues()
+	return x.err
+}
+
+// linkQueues brings the lists up to date with the block's entries, and returns the accounts whose queue has changed.
+func (s *queueStore) linkQueues() []protocol.AccountID {
+	accounts := slices.Sorted(maps.Keys(s.queueGrowth))
+	if len(accounts) == 0 {
+		return nil
+	}
+	var ended, added []*PendingTransfer
+	for index := range s.pending.Entries {
+		switch changed := &s.pending.Entries[index].Value; {
+		case changed.isOpen == changed.wasOpen || changed.Queue == nil:
+		case changed.isOpen:
+			added = append(added, changed.PendingTransfer)
+		default:
+			ended = append(ended, changed.PendingTransfer)
+		}
+	}
+	s.loadQueues(accounts)
+	s.updateLinks(ended, added)
+	for _, account := range accounts {
+		s.pushAccount(listSweep, account)
+	}
+	return accounts
+}
+
+// listWokenAccounts returns those with a WakeBalance whose balance the block has left at or above it, or whose reserved amount it has written.
+func (s *queueStore) listWokenAccounts() []protocol.AccountID {
+	balances, reservedAmounts := s.balances.Entries, s.reservedAmounts.Entries
+	woken := make([][]protocol.AccountID, (len(balances)+len(reservedAmounts))/ChunkEntries+1)
+	s.recordError(parallel.RunChunks(len(balances)+len(reservedAmounts), ChunkEntries, func(start, end int) (err error) {
+		accounts, amounts := make([]protocol.AccountID, 0, end-start), make([]protocol.Amount, 0, end-start)
+		for index := start; index < end; index++ {
+			var account protocol.AccountID
+			balance := protocol.Amount(math.MaxInt64)
+			if index < len(balances) {
+				account, balance = balances[index].Key, balances[index].Value
+			} else {
+				account = reservedAmounts[index-len(balances)].Key
+			}
+			if s.hasOutgoing(ClassQueued, account.Firm()) {
+				accounts, amounts = append(accounts, account), append(amounts, balance)
+			}
+		}
+		wakeBalances, err := s.parentTable.ReadAccountAmounts(WakeBalance, accounts, nil)
+		for index, wakeBalance := range wakeBalances {
+			if wakeBalance != 0 && amounts[index] >= wakeBalance {
+				woken[start/ChunkEntries] = append(woken[start/ChunkEntries], accounts[index])
+			}
+		}
+		return err
+	}))
+	return slices.Concat(woken...)
+}
+
+// pushReady appends accounts to listReady in ascending order.
+func (s *queueStore) pushReady(accounts []protocol.AccountID) {
+	slices.Sort(accounts)
+	s.loadQueues(accounts)
+	for _, account := range accounts {
+		s.pushAccount(listReady, account)
+	}
+}
+
+// participant is an account that pays or receives an examined payment.
+type participant struct {
+	offsetAccount
+	id      protocol.AccountID
+	balance protocol.Amount
+	// canSettle excludes an account that is closed, is of a suspended firm, or has a balance beyond maxQueueBalance.
+	canSettle, isPayer bool
+	// unread has what the examination has not read of a payer's lists, the highest priority first.
+	unread []paymentList
+}
+
+// examination is the part of the queues that one block reads.
+type examination struct {
+	*queueStore
+	participants map[protocol.AccountID]*participant
+	payers       []*participant
+	candidates   []*candidate
+}
+
+func (e *examination) obtainParticipant(account protocol.AccountID) *participant {
+	if known := e.participants[account]; known != nil {
+		return known
+	}
+	added := &participant{id: account, offsetAccount: offsetAccount{shortfall: math.MaxInt64}}
+	e.participants[account] = added
+	if accounts := e.Registry.FindOpenAccountRange(account); accounts != nil && e.Registry.Firms[account.Firm()].CanTransfer() {
+		added.balance = e.readBalance(account, accounts)
+		added.canSettle = added.balance >= -maxQueueBalance && added.balance <= maxQueueBalance
+	}
+	return added
+}
+
+// addPayer adds the queue of account, unless that is empty or there is no room.
+func (e *examination) addPayer(account protocol.AccountID) {
+	if len(e.payers) >= e.queueLimits.accountCount || !e.hasOutgoing(ClassQueued, account.Firm()) || e.obtainQueue(account).isEmpty() {
+		return
+	}
+	payer := e.obtainParticipant(account)
+	if payer.isPayer {
+		return
+	}
+	if payer.isPayer, e.payers = true, append(e.payers, payer); !payer.canSettle {
+		return
+	}
+	for _, priority := range protocol.ListPriorities() {
+		if list := e.obtainQueue(account).lists[priority]; list.count > 0 {
+			payer.unread = append(payer.unread, list)
+		}
+	}
+	unreserved, creditLimit := payer.balance-e.readReservedAmount(account), e.Registry.GetCreditLimit(account, e.Registry.FindAccountRange(account))
+	payer.funds = min(max(unreserved+min(creditLimit, math.MaxInt64-max(unreserved, 0)), -maxQueueBalance), maxQueueBalance)
+}
+
+// loadCandidates reads the payers' queues in turns. A turn has the next payment of each payer, and its payees become payers of the next turn.
+func (e *examination) loadCandidates() {
+	var active []*participant
+	var keys []statetable.Key
+	for remainingCount, payerCount := e.queueLimits.paymentCount, 0; ; remainingCount -= len(active) {
+		active = slices.DeleteFunc(append(active, e.payers[payerCount:]...), func(payer *participant) bool { return len(payer.unread) == 0 })
+		active, payerCount, keys = active[:min(len(active), remainingCount)], len(e.payers), keys[:0]
+		for _, payer := range active {
+			keys = append(keys, getQueuedKey(payer.id, payer.unread[0].first))
+		}
+		if e.loadPayments(keys); len(active) == 0 || e.err != nil {
+			return
+		}
+		for index, payer := range active {
+			changed, _ := e.pending.FindValue(keys[index].Hash(), keys[index])
+			e.addCandidate(payer, changed.PendingTransfer)
+		}
+	}
+}
+
+// addCandidate takes the first unread payment of payer. One that cannot settle whatever the funds does not hold back those behind it.
+func (e *examination) addCandidate(payer *participant, payment *PendingTransfer) {
+	list := &payer.unread[0]
+	if list.first, list.count = payment.Queue.next, list.count-1; list.count == 0 {
+		payer.unread = payer.unread[1:]
+	}
+	if payee := e.obtainParticipant(payment.Credit); payee.canSettle && payment.Deadline >= e.Timestamp && e.hasCurrentSigner(payment) {
+		e.candidates = append(e.candidates, &candidate{PendingTransfer: payment, payer: &payer.offsetAccount, payee: &payee.offsetAccount})
+		e.addPayer(payment.Credit)
+	}
+}
+
+// settlePayments writes the settlements of selected, and decides when each queue that it concerns is examined next.
+func (e *examination) settlePayments(selected []*PendingTransfer) {
+	// 0 stands for no row. A lower wake balance only costs an examination.
+	for _, payer := range e.payers {
+		if queue := e.obtainQueue(payer.id); !queue.isListed[listReady] {
+			queue.wakeBalance = cmp.Or(payer.balance+min(payer.shortfall, math.MaxInt64-max(payer.balance, 0)), -1)
+		}
+	}
+	endings := make([]ledgerEnding, len(selected))
+	var changedAccounts []protocol.AccountID
+	for index, payment := range selected {
+		payer, payee := e.participants[payment.Debit], e.participants[payment.Credit]
+		payer.balance, payee.balance = payer.balance-payment.Amount, payee.balance+payment.Amount
+		e.setBalance(payer.id, payer.balance)
+		e.setBalance(payee.id, payee.balance)
+		e.endPending(payment, payment.getKey().Hash(), 0)
+		endings[index] = ledgerEnding{PendingTransfer: payment, result: protocol.ResultSettled, balances: [2]protocol.Amount{payer.balance, payee.balance}}
+		if changedAccounts = append(changedAccounts, payer.id); e.hasOutgoing(ClassQueued, payee.id.Firm()) {
+			changedAccounts = append(changedAccounts, payee.id)
+		}
+	}
+	e.updateLinks(selected, nil)
+	e.pushReady(changedAccounts)
+	e.appendLedgerEndings(endings)
+}
