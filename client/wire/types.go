@@ -208,6 +208,8 @@ type Registry struct {
 	Beacon           protocol.BeaconKey         `json:"beacon"`
 	PendingChanges   []PendingChange            `json:"pending_changes,omitempty"`
 	SettlementAgents []protocol.SettlementAgent `json:"settlement_agents,omitempty"`
+	// Supervisors read every firm's data.
+	Supervisors []protocol.Supervisor `json:"supervisors,omitempty"`
 	// AgentTotals has the currencies whose settlement agent is the caller's firm, and all of them for the operator.
 	AgentTotals map[protocol.Currency]AgentTotals `json:"agent_totals,omitempty"`
 	// ProtocolVersion and BlockLimits are those of the next block.
