@@ -30,6 +30,7 @@ func TestSupervisorReadsEveryFirmAndPaysNothingUntilItsRemoval(t *testing.T) {
 		"transfer feed --firm 0": outcome.ID.String(),
 		"transfer feed --firm 1": outcome.ID.String(),
 		"account get F1-0":       "100000001",
+		"firm list":              fmt.Sprintf(`Supervisor "central-bank", key %s`, key),
 		"governance history":     key.String(),
 	} {
 		if output := n.run("%s %s", command, flags); !strings.Contains(output, expected) {

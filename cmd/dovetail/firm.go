@@ -271,6 +271,9 @@ func writeRegistry(output io.Writer, registry *client.Registry) {
 			}
 		}
 	}
+	for _, supervisor := range registry.Supervisors {
+		fmt.Fprintf(output, "Supervisor %q, key %s\n", supervisor.Name, supervisor.PublicKey)
+	}
 	for _, change := range registry.PendingChanges {
 		fmt.Fprintf(output, "Pending from epoch %d: %s\n", change.Epoch, cli.Sanitize(change.Description))
 	}

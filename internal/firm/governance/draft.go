@@ -130,6 +130,14 @@ func (d *Draft) apply(action *protocol.Action) error {
 		if !d.removeSettlementAgent(action.Currency) {
 			return fmt.Errorf("%s has no settlement agent", action.Currency)
 		}
+	case protocol.ActionAddSupervisor:
+		return d.addSupervisor(protocol.Supervisor{Name: action.Name, PublicKey: action.SupervisorKey})
+	case protocol.ActionRemoveSupervisor:
+		index := d.findSupervisorIndex(action.SupervisorKey)
+		if index < 0 {
+			return fmt.Errorf("key %s is no supervisor's; 'dovetail firm list' shows them", action.SupervisorKey)
+		}
+		registry.Supervisors = slices.Concat(registry.Supervisors[:index], registry.Supervisors[index+1:])
 	case protocol.ActionSetAllowance:
 		return cmp.Or(d.checkFirm(action.Firm), action.Allowance.Validate())
 	case protocol.ActionSetBlockLimits:
@@ -159,6 +167,27 @@ func (d *Draft) removeSettlementAgent(currency protocol.Currency) bool {
 	agents := d.Registry.SettlementAgents
 	d.Registry.SettlementAgents = slices.DeleteFunc(slices.Clone(agents), func(agent protocol.SettlementAgent) bool { return agent.Currency == currency })
 	return len(d.Registry.SettlementAgents) < len(agents)
+}
+
+func (d *Draft) findSupervisorIndex(key protocol.PublicKey) int {
+	return slices.IndexFunc(d.Registry.Supervisors, func(supervisor protocol.Supervisor) bool { return supervisor.PublicKey == key })
+}
+
+func (d *Draft) addSupervisor(supervisor protocol.Supervisor) error {
+	key := supervisor.PublicKey
+	isFirmKey := slices.ContainsFunc(d.Registry.Firms, func(firm client.RegistryFirm) bool {
+		return slices.ContainsFunc(firm.Keys, func(other protocol.FirmKey) bool { return other.PublicKey == key })
+	})
+	switch length := len(supervisor.Name); {
+	case length == 0 || length > protocol.MaxNameBytes:
+		return fmt.Errorf("name has %d bytes, expected 1 to %d", length, protocol.MaxNameBytes)
+	case isFirmKey || d.findSupervisorIndex(key) >= 0:
+		return fmt.Errorf("key %s is already registered; a supervisor needs its own, from 'dovetail keys generate'", key)
+	case len(d.Registry.Supervisors) >= protocol.MaxSupervisors:
+		return fmt.Errorf("the registry has the limit of %d supervisors", protocol.MaxSupervisors)
+	}
+	d.Registry.Supervisors = append(slices.Clip(d.Registry.Supervisors), supervisor)
+	return verify.CheckFirmKey(protocol.FirmKey{Role: protocol.RoleAccess, PublicKey: key})
 }
 
 // CheckSnapshot checks the stake table after all actions, including the bounds of the beacon key.
