@@ -28,7 +28,7 @@ import (
 
 // Every transfer reads balances, so they keep few runs. Postings merge rarely, to save writes.
 var (
-	balanceRunOptions = sortedruns.Options{Name: "balances", FanIn: 4, FilterMemoryBytes: 16 << 20, KeepsNewest: true}
+	balanceRunOptions = sortedruns.Options{Name: "balances", FanIn: 4, FilterMemoryBytes: 128 << 20, KeepsNewest: true}
 	postingRunOptions = sortedruns.Options{Name: "postings", FanIn: 16}
 )
 

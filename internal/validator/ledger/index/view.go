@@ -72,6 +72,13 @@ func (v *View) fillBalances(accounts []protocol.AccountID, hashes []uint64, bala
 		}
 	})
 	v.index.balanceCache.fillBalances(hashes, balances)
+	missingHashes := make([]uint64, 0, len(hashes))
+	for index, hash := range hashes {
+		if !balances[index].Exists {
+			missingHashes = append(missingHashes, hash)
+		}
+	}
+	v.index.balances.WarmFilters(missingHashes)
 	for index, hash := range hashes {
 		if !balances[index].Exists {
 			var err error
