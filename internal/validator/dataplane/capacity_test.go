@@ -28,7 +28,7 @@ func (c *capacity) observeLoad(load float64, quorumDelay time.Duration, latest c
 
 var backlogWithoutLoss = congestion{hasBacklog: true, deliveryRatio: 1}
 
-func TestCapacityDoublesWithTheLoadAndThenStaysUnderTheCongestedOne(t *testing.T) {
+func TestCapacityDoublesWithTheLoadAndThenStaysUnderTheOneThatLostShards(t *testing.T) {
 	c := newCalmCapacity()
 	requireNear(t, "the calm rate", c.getRate(), fastGain*testCalmLoad)
 	c.observeLoad(11e6, testBaseDelay, backlogWithoutLoss)
@@ -36,7 +36,11 @@ func TestCapacityDoublesWithTheLoadAndThenStaysUnderTheCongestedOne(t *testing.T
 	c.observeLoad(20e6, testBaseDelay+2*queueTarget, backlogWithoutLoss)
 	requireNear(t, "the rate with a queue", c.getRate(), 18e6)
 	c.observeLoad(18e6, testBaseDelay, backlogWithoutLoss)
-	requireNear(t, "the rate soon after a queue", c.getRate(), 18e6)
+	requireNear(t, "the rate soon after a queue", c.getRate(), 36e6)
+	c.observeLoad(20e6, testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8})
+	requireNear(t, "the rate with loss", c.getRate(), 18e6)
+	c.observeLoad(18e6, testBaseDelay, backlogWithoutLoss)
+	requireNear(t, "the rate soon after loss", c.getRate(), 18e6)
 	c.observeLoad(30e6, testBaseDelay, backlogWithoutLoss)
 	requireNear(t, "the rate after a far higher load has fit", c.getRate(), 60e6)
 }

@@ -165,11 +165,11 @@ func (c *Core) maintainParts() {
 func (c *Core) estimateQuorumWait() time.Duration {
 	wait := c.validation.getLongestWait(c.now)
 	switch {
+	case c.reception.isOutpaced():
+		return 0
 	case c.now-c.capacity.latestDelayTime < quorumDelayLifetime:
 		quorumDelay := max(c.capacity.latestDelay, c.now-c.window.findOldestRequest())
 		return min(wait, max(quorumDelay-c.capacity.getBaseDelay(), 0))
-	case c.reception.isOutpaced():
-		return 0
 	}
 	return wait
 }
