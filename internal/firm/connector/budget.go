@@ -45,6 +45,8 @@ const (
 	headerFieldBytes = 64
 	// lookupBytes is one read of a validator.
 	lookupBytes = 64 << 10
+	// movementBytes is a decoded movement without its reference.
+	movementBytes = 512
 	// pageBytes is a typical page of a validator's list, encoded and decoded.
 	pageBytes = 4 << 20
 	// A body takes up to these multiples of its length while it is parsed and converted.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/sharedfeed"
 	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
 	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
@@ -74,6 +75,7 @@ type Connector struct {
 	ledger   *client.Client
 	keyring  *keyring
 	payer    *payer
+	feed     *sharedfeed.Reader
 	metrics  *prometheus.Registry
 	refusals *prometheus.CounterVec
 	budget   memoryBudget
@@ -125,7 +127,7 @@ func New(config Config) (_ *Connector, err error) {
 		c.fileTasks = append(c.fileTasks, &fileTask{access: access, logger: c.logger})
 	}
 	c.payer = newPayer(c)
-	c.keyring.lifetime = c.payer.lifetime
+	c.keyring.lifetime, c.feed = c.payer.lifetime, sharedfeed.NewReader(c.payer.lifetime, c.ledger)
 	c.registerMetrics()
 	return c, nil
 }

@@ -65,11 +65,21 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 	defer cancel()
 	for waitEnd, scanEnd := time.Now().Add(wait), time.Now().Add(max(wait, maxScanTime)); ; {
 		query.Wait = max(time.Until(waitEnd), 0)
-		source, err := c.ledger.GetFeed(ctx, query)
+		source, err := c.feed.ReadPage(ctx, query)
 		if err != nil {
 			return nil, convertLedgerError(err)
 		}
 		if err := call.confirmToken(); err != nil {
+			return nil, err
+		}
+		// An idle wait holds no page.
+		byteCount := call.baseBytes
+		for index := range source.Movements {
+			if byteCount += movementBytes; source.Movements[index].Transfer != nil {
+				byteCount += len(source.Movements[index].Transfer.Reference)
+			}
+		}
+		if err := call.memory.resize(byteCount); err != nil {
 			return nil, err
 		}
 		page, err := c.selectMovements(ctx, call, source, limit, isSelected)
@@ -79,6 +89,7 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 		if now := time.Now(); now.After(scanEnd) || (!page.HasMore && !now.Before(waitEnd)) {
 			return page, nil
 		}
+		_ = call.memory.resize(call.baseBytes)
 		query.Cursor, query.Limit = page.Next, min(2*query.Limit, client.MaxPageLength)
 	}
 }

@@ -124,6 +124,10 @@ const maxScanReads = 32
 
 // scanState returns the next page of the validator's list of open transfers.
 func (t *Tracker) scanState(ctx context.Context, query Query) (*Page, error) {
+	if err := t.scans.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.scans.Release(1)
 	cursor, limit := query.Cursor, query.Limit
 	for range maxScanReads {
 		source, err := t.ledger.ListReservations(ctx, client.ReservationQuery{Firm: t.firm, Direction: query.Direction, Cursor: cursor.scanCursor, Limit: limit})

@@ -21,6 +21,8 @@ const (
 	feedWait = 30 * time.Second
 	// maxConcurrentReads bounds the reads of single entries.
 	maxConcurrentReads = 32
+	// maxConcurrentScans bounds the reads of lists, of which a validator allows a firm 64.
+	maxConcurrentScans = 8
 )
 
 // Start identifies the entry that started a pending transfer.
@@ -49,11 +51,11 @@ func MergeSettlement(start, ending *protocol.Transfer) *protocol.Transfer {
 
 // Tracker reads the pending feed from its first use on. It is safe for concurrent use. Callers must not change the records that it returns.
 type Tracker struct {
-	ledger    *client.Client
-	firm      protocol.FirmID
-	lifetime  context.Context
-	reads     *semaphore.Weighted
-	startOnce sync.Once
+	ledger       *client.Client
+	firm         protocol.FirmID
+	lifetime     context.Context
+	reads, scans *semaphore.Weighted
+	startOnce    sync.Once
 
 	mutex    sync.Mutex
 	window   window
@@ -74,7 +76,7 @@ type watcher struct {
 func NewTracker(lifetime context.Context, ledger *client.Client, firm protocol.FirmID, maxBytes int) *Tracker {
 	return &Tracker{
 		ledger: ledger, firm: firm, lifetime: lifetime, reads: semaphore.NewWeighted(maxConcurrentReads), changed: make(chan struct{}),
-		window: newWindow(maxBytes), watchers: make(map[protocol.TransferKey][]*watcher),
+		scans: semaphore.NewWeighted(maxConcurrentScans), window: newWindow(maxBytes), watchers: make(map[protocol.TransferKey][]*watcher),
 	}
 }
 
