@@ -36,7 +36,7 @@ func TestExcessIsRefusedAtOnceAndTheBudgetIsReturned(t *testing.T) {
 		}
 		synctest.Wait()
 		requireRefusal(newUpload())
-		requireRefusal(payer.newRequest("/v1/incoming", ""))
+		requireRefusal(payer.newRequest("/v1/accounts", ""))
 		payer.requireResponse("/v1/payments", buildPayment("key", "F1-1", "1"), http.StatusOK)
 		upload.Close()
 		uploads.Wait()

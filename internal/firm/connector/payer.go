@@ -29,7 +29,9 @@ type payment struct {
 	transfer    protocol.Transfer
 	fingerprint fingerprint
 	deadline    protocol.Time
-	admission   *admission
+	// isDeadlineDistant is set if deadline followed the expiry of a transaction at the admission.
+	isDeadlineDistant bool
+	admission         *admission
 	// done is closed once outcome is set.
 	done    chan struct{}
 	outcome outcome
@@ -223,6 +225,7 @@ func (p *payer) openPayment(admitted *admission, in *instruction) *payment {
 		return newFinishedPayment(newFailure(CodeKeyInUse, "a payment with the same key and other content is in progress"))
 	}
 	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, deadline: in.deadline, admission: admitted, done: make(chan struct{})}
+	opened.isDeadlineDistant = in.deadline != 0 && int64(in.deadline) > time.Now().Add(p.config.Client.Expiry).UnixMilli()
 	p.open[in.transfer.ID], in.hasOpenedPayment = opened, true
 	p.addOpenDebit(in.transfer.Debit, in.transfer.Amount)
 	return opened

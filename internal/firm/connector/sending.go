@@ -9,17 +9,13 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/protocol"
-	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 const (
 	// Two syncs of the audit log are commitIntervalPerPayment apart for each open payment, and at most maxCommitInterval.
 	// So a lone payment does not wait, and under load many share a sync and a goroutine.
-	commitIntervalPerPayment = time.Microsecond
+	commitIntervalPerPayment = 8 * time.Microsecond
 	maxCommitInterval        = 10 * time.Millisecond
-	// transactionBodyBytes leaves room for a transaction's other fields.
-	transactionBodyBytes = protocol.MaxTransactionBytes - 256
-	balanceReadTimeout   = time.Second
 	// conflictsPerResolver keeps the goroutines for a retried batch within its openPaymentBytes.
 	conflictsPerResolver = 64
 )
@@ -134,110 +130,6 @@ func countOwnPayments(admitted *admission, sequence []*payment) int {
 	return len(sequence)
 }
 
-// countSharingPayments returns the length of the prefix of sequence that one transaction holds, which is at least 1.
-func countSharingPayments(sequence []*payment) int {
-	byteCount := 0
-	for index, next := range sequence {
-		byteCount += next.getEncodedBytes()
-		if byteCount > transactionBodyBytes || index == protocol.MaxTransactionTransfers || next.isSignedAlone() || !next.transfer.Kind.CanShareTransaction(sequence[0].transfer.Kind) {
-			return max(index, 1)
-		}
-	}
-	return len(sequence)
-}
-
-var transferOverheadBytes = len(codec.Encode(new(protocol.Transfer)))
-
-// isSignedAlone reports whether the payment needs a transaction of its own, from payer.signAlone.
-func (p *payment) isSignedAlone() bool {
-	return p.transfer.Kind == protocol.TransferReturn || p.deadline != 0
-}
-
-func (p *payment) getEncodedBytes() int {
-	const maxKindFieldBytes = 64
-	if p.transfer.Kind != protocol.TransferPlain {
-		return transferOverheadBytes + maxKindFieldBytes + len(p.transfer.Reference)
-	}
-	return transferOverheadBytes + len(p.transfer.Reference)
-}
-
-// sendSequence sends one request's payments from one account, so that they get the results of their order. The ledger
-// orders only the transfers inside one transaction. So several transactions are sent together only while the
-// account's funds cover all of them, and each other waits for the outcomes before it.
-func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
-	// skippedAmount sums the payments that are pending for a cause of their own. The rest proceeds while the funds cover those too.
-	var skippedAmount client.Total
-	var skippedID protocol.TransferID
-	for len(sequence) > 0 {
-		count := 1
-		if own := sequence[:countOwnPayments(admitted, sequence)]; len(own) > 0 {
-			send, hasSkipped := p.ledger.SendInOrder, skippedID != protocol.TransferID{}
-			if count = countSharingPayments(own); count < len(own) || hasSkipped {
-				fundedCount := p.countFundedPayments(admitted, sequence, len(own), skippedAmount)
-				switch {
-				case hasSkipped && fundedCount == 0 && p.finishIfDecided(p.lifetime, own[0]):
-					sequence = sequence[1:] // The balance already reflects it.
-					continue
-				case hasSkipped && fundedCount == 0:
-					p.holdPayments(admitted, sequence, skippedID)
-					return
-				case hasSkipped || fundedCount > count:
-					count, send = fundedCount, p.ledger.SendAll
-				}
-			}
-			p.sendPayments(own[:count], send)
-		}
-		for _, sent := range sequence[:count] {
-			if <-sent.done; sent.outcome.code == client.CodeUnavailable || sent.outcome.code == CodeEarlierPaymentPending {
-				p.holdPayments(admitted, sequence[count:], sent.transfer.ID)
-				return
-			} else if sent.outcome.status == client.StatusPending {
-				skippedAmount, skippedID = skippedAmount.Add(sent.transfer.Amount), sent.transfer.ID
-			}
-		}
-		sequence = sequence[count:]
-	}
-}
-
-// countFundedPayments returns the length, up to maxCount, of the prefix of sequence whose results do not depend on
-// their order, even if this connector's other open payments from the account, and skippedAmount, settle first.
-func (p *payer) countFundedPayments(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total) int {
-	debit := sequence[0].transfer.Debit
-	ctx, cancel := context.WithTimeout(p.lifetime, balanceReadTimeout)
-	defer cancel()
-	// In the other order, a payment that settles between the two reads would be in neither.
-	p.mutex.Lock()
-	committed := p.openDebits[debit]
-	p.mutex.Unlock()
-	account, err := p.ledger.GetAccount(ctx, debit)
-	if err != nil {
-		return 0
-	}
-	shortfall := committed.Add(-account.GetAvailable()).Add(-account.CreditLimit)
-	if skipped := skippedAmount.Int(); skipped.IsInt64() {
-		shortfall = shortfall.Add(protocol.Amount(skipped.Int64()))
-	} else {
-		return 0
-	}
-	for _, next := range sequence {
-		if next.admission == admitted {
-			shortfall = shortfall.Add(-next.transfer.Amount)
-		}
-	}
-	// Two returns of one original compete for its amount.
-	isReturned := make(map[protocol.TransferID]bool)
-	for index, next := range sequence[:maxCount] {
-		original := next.transfer.ReturnOf
-		if shortfall = shortfall.Add(next.transfer.Amount); shortfall.Int().Sign() > 0 || (original != nil && isReturned[*original]) {
-			return index
-		}
-		if original != nil {
-			isReturned[*original] = true
-		}
-	}
-	return maxCount
-}
-
 // sendFunc is client.Client.SendAll or SendInOrder.
 type sendFunc func(context.Context, []protocol.Transfer, func(int, client.Outcome)) ([]client.Outcome, error)
 
@@ -245,35 +137,41 @@ type sendFunc func(context.Context, []protocol.Transfer, func(int, client.Outcom
 func (p *payer) sendPayments(payments []*payment, send sendFunc) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	var sharing []*payment
+	var bundled, signed []*payment
 	for _, next := range payments {
-		if next.isSignedAlone() {
-			senders.Go(func() { p.followPayments([]*payment{next}, p.newAloneSender(next)) })
+		if next.needsOwnSignature() {
+			signed = append(signed, next)
 		} else {
-			sharing = append(sharing, next)
+			bundled = append(bundled, next)
 		}
 	}
-	if len(sharing) > 0 {
-		p.followPayments(sharing, send)
+	for len(signed) > 0 {
+		shared := signed[:countSharingPayments(signed)]
+		senders.Go(func() { p.followPayments(shared, p.newTransactionSender(shared)) })
+		signed = signed[len(shared):]
+	}
+	if len(bundled) > 0 {
+		p.followPayments(bundled, send)
 	}
 }
 
-// signAlone returns a transaction that expires no later than the payment's deadline.
-func (p *payer) signAlone(ctx context.Context, signed *payment) (*protocol.Transaction, error) {
-	if signed.transfer.Kind == protocol.TransferReturn {
-		return p.signReturn(ctx, &signed.transfer, signed.deadline)
-	}
-	return p.ledger.SignWithDeadline(signed.deadline, signed.transfer)
-}
-
-func (p *payer) newAloneSender(sent *payment) sendFunc {
-	return func(ctx context.Context, _ []protocol.Transfer, onOutcome func(int, client.Outcome)) ([]client.Outcome, error) {
-		transaction, err := p.signAlone(ctx, sent)
+// newTransactionSender returns a sendFunc that signs payments in one transaction, which expires no later than any of their deadlines.
+func (p *payer) newTransactionSender(payments []*payment) sendFunc {
+	deadline := slices.MinFunc(payments, func(left, right *payment) int { return cmp.Compare(left.deadline, right.deadline) }).deadline
+	return func(ctx context.Context, transfers []protocol.Transfer, onOutcome func(int, client.Outcome)) (_ []client.Outcome, err error) {
+		var transaction *protocol.Transaction
+		if transfers[0].Kind == protocol.TransferReturn {
+			transaction, err = p.signReturn(ctx, &transfers[0], deadline)
+		} else {
+			transaction, err = p.ledger.SignWithDeadline(deadline, transfers...)
+		}
 		if err != nil {
-			onOutcome(0, client.Outcome{Status: client.StatusRefused, Code: client.CodeUnavailable, Detail: err.Error()})
+			for index := range transfers {
+				onOutcome(index, client.Outcome{Status: client.StatusRefused, Code: client.CodeUnavailable, Detail: err.Error()})
+			}
 			return nil, err
 		}
-		return p.ledger.Submit(ctx, []*protocol.Transaction{transaction}, func(report client.Outcome) { onOutcome(0, report) })
+		return p.ledger.Submit(ctx, []*protocol.Transaction{transaction}, func(report client.Outcome) { onOutcome(report.TransferIndex, report) })
 	}
 }
 

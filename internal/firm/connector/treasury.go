@@ -32,10 +32,15 @@ type AccountPage struct {
 	HasMore bool          `json:"has_more"`
 }
 
-func convertAccount(account *client.Account, isSuspended bool) Account {
+// computeAvailable returns the largest payment that an open account can fund.
+func computeAvailable(account *client.Account) protocol.Amount {
 	// A credit limit can be lowered below the overdraft, and the sum can exceed the largest amount.
 	unreserved := account.GetAvailable()
-	available := max(unreserved+min(account.CreditLimit, maxAmount-max(unreserved, 0)), 0)
+	return max(unreserved+min(account.CreditLimit, maxAmount-max(unreserved, 0)), 0)
+}
+
+func convertAccount(account *client.Account, isSuspended bool) Account {
+	available := computeAvailable(account)
 	if account.IsClosed || isSuspended {
 		available = 0
 	}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxConcurrentReads bounds the reads that do not wait.
-	maxConcurrentReads = 16
+	maxConcurrentReads = 8
 	pollWait           = 30 * time.Second
 )
 
