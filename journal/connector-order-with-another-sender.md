@@ -42,6 +42,21 @@ A test sent 40 transactions of 60 KB in order, in one request, to one of four va
 No fix is left within the released protocol. A transfer's result depends only on its own transaction, its ID, its original and the accounts, so it cannot wait for another transaction. Two transactions that are
 in flight together can therefore take either order, and the other sender can come between them. A connector must keep one in flight, which is the first attempt, or accept that.
 
+## An underfunded request
+
+One transaction in each round took 164 s for 100 messages with deadlines, and 92 s for 5,000 without. Package `ordering` now plans each round from the balance.
+
+| Option | Verdict |
+| --- | --- |
+| Predict every result, and send the settling payments and then the others | Two rounds, but wrong if a predicted payment is rejected for another cause, such as a closed account: a later one takes the funds that it leaves |
+| **Pass over each payment above the balance, which fails in any order. Send the others together while all are covered, or else in one transaction** | Exact while the funds change only by this request. Equal amounts take two rounds. 5,000 uneven ones took 3 or 4 in 100 seeds, with a median of 4 |
+| Let payments with the same or distant deadlines share a transaction | Exact; also built |
+
+The cost is a second way into this bug: funds that arrive during the last round go to whichever of its transactions comes first.
+
+A named predecessor would end both ways, but needs more than a field. If a transaction that precedes its predecessor is only skipped, the order of the second attempt above breaks most chains, and each break costs a round and a new broadcast.
+If execution reorders a block instead, rows no longer follow their batches, which pruning and the parallel plan rely on. Reservations do not help, because a payment cannot draw on one.
+
 ## A message with an unknown agent stays pending
 
 It has no final answer without a deadline, because another connector's routing table may list the agent. A certified rejection under its key would end it, but would also prevent the documented remedy of adding
