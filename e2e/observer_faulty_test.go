@@ -63,9 +63,9 @@ type faultyValidator struct {
 	damagedKind atomic.Uint32
 	// reportedHeight, unless 0, replaces the height of each report, and the head is reported as new.
 	reportedHeight atomic.Uint64
-	// With dropsSubmissions, a transaction is reported as pending, and counted in droppedCount.
-	dropsSubmissions atomic.Bool
-	droppedCount     atomic.Int32
+	// With a falseOutcome, each submission gets only that, and is counted in droppedCount.
+	falseOutcome atomic.Pointer[client.Outcome]
+	droppedCount atomic.Int32
 }
 
 func startFaultyValidator(t *testing.T, validatorURL string) *faultyValidator {
@@ -83,12 +83,12 @@ func startFaultyValidator(t *testing.T, validatorURL string) *faultyValidator {
 		ErrorHandler:   func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}
 	f.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodPost || !f.dropsSubmissions.Load() {
+		if request.Method != http.MethodPost || f.falseOutcome.Load() == nil {
 			proxy.ServeHTTP(writer, request)
 			return
 		}
-		_ = json.NewEncoder(writer).Encode(client.Outcome{Status: client.StatusPending}) // The observer is gone.
 		f.droppedCount.Add(1)
+		_ = json.NewEncoder(writer).Encode(f.falseOutcome.Load()) // The observer is gone.
 	}))
 	f.Config.Protocols = new(http.Protocols)
 	f.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -192,21 +192,32 @@ func TestEmptyObserverShowsNoShorterHistoryFromALaggingValidator(t *testing.T) {
 	observer.waitForBlocks(1)
 }
 
-func TestObserverResendsATransactionThatItsValidatorLost(t *testing.T) {
+func TestObserverBelievesNoOutcomeAndResendsWhatItsValidatorLost(t *testing.T) {
 	t.Parallel()
 	n := startDevnet(t, 1)
 	faulty := startFaultyValidator(t, n.urls[0])
-	faulty.dropsSubmissions.Store(true)
 	observer := n.configureObserver("observer", faulty.URL, n.urls[0]).startProcess()
 	observer.waitUntilReady()
 	transaction := &protocol.Transaction{Expiry: protocol.Time(time.Now().Add(time.Hour).UnixMilli()), Transfers: []protocol.Transfer{newTransfer(0, 1, 1)}}
 	require.NoError(t, transaction.Sign(n.genesis.Hash(), n.readSigner(0, protocol.RolePayment)))
 	endpoint := client.Endpoint{URL: observer.url, HTTPClient: http.DefaultClient}
-	require.NoError(t, endpoint.Submit(context.Background(), [][]byte{transaction.Encoded}, client.SubmitOptions{}, func(outcome client.Outcome) {
-		if outcome.Status != client.StatusPending || faulty.droppedCount.Load() != 1 {
-			t.Fatalf("the outcome is %+v after %d dropped submissions, expected pending after 1", outcome, faulty.droppedCount.Load())
+	for index, test := range []struct {
+		falseOutcome client.Outcome
+		status       client.OutcomeStatus
+		code         client.Code
+	}{
+		{client.Outcome{Status: client.StatusRefused, Code: client.CodeRateLimited}, client.StatusRefused, client.CodeRateLimited},
+		{client.Outcome{Status: client.StatusRefused, Code: client.CodeInvalidSignature}, client.StatusRefused, client.CodeOverloaded},
+		{client.Outcome{Status: client.StatusPending}, client.StatusPending, ""},
+		{client.Outcome{Status: client.StatusSettled, Result: protocol.ResultSettled, Position: protocol.Position{Height: 1}}, client.StatusPending, ""},
+	} {
+		faulty.falseOutcome.Store(&test.falseOutcome)
+		var outcome client.Outcome
+		require.NoError(t, endpoint.Submit(context.Background(), [][]byte{transaction.Encoded}, client.SubmitOptions{}, func(received client.Outcome) { outcome = received }))
+		if count := int(faulty.droppedCount.Load()); outcome.Status != test.status || outcome.Code != test.code || count != index+1 {
+			t.Fatalf("the outcome is %+v after %d dropped submissions, expected %+v", outcome, count, test)
 		}
-	}))
+	}
 	faulty.stopServer()
 	waitUntil(t, func() error {
 		record, err := n.newReader(n.urls[0]).GetTransfer(newContext(t), transaction.EntryKey(0))

@@ -26,7 +26,7 @@ type caller struct {
 	isMember   bool
 	// isMonitor is set only on a monitoring route, while the validator is catching up.
 	isMonitor bool
-	firm      protocol.FirmID // of a member
+	firm      protocol.FirmID // of a member, or observerOwner
 	limits    *callerLimits
 }
 
@@ -55,7 +55,7 @@ func (s *Server) identifyCaller(route *route, origin *connection) caller {
 	} else if firm, isMember := s.connections.identifyConnection(origin); isMember && firm != observerOwner {
 		return caller{isMember: true, firm: firm, limits: s.limits.getFirmLimits(firm)}
 	} else if isMember && route.admitsObservers() {
-		return caller{isOperator: true, isObserver: true, limits: &s.limits.observer}
+		return caller{isOperator: true, isObserver: true, firm: firm, limits: &s.limits.observer}
 	}
 	return caller{limits: s.limits.getHostLimits(origin.address)}
 }

@@ -52,7 +52,7 @@ type call struct {
 	parameterErr error
 	// firmRefusal is the refusal by the firm's limits that moved the request to its host's reserve, or nil.
 	firmRefusal error
-	// mayUseReserve is set for a member's small submission.
+	// mayUseReserve is set for a small submission of a member or an observer.
 	mayUseReserve bool
 	hasStarted    bool // the response's status is written
 	hasReadBody   bool

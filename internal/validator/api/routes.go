@@ -183,7 +183,7 @@ func (s *Server) admitRequest(route *route, c *call) (requests *quota, err error
 	if requests = s.tryReserveRead(route, c); requests != nil {
 		return requests, nil
 	}
-	c.mayUseReserve = c.isMember && route.path == submitPath && c.hasSmallBody()
+	c.mayUseReserve = (c.isMember || c.isObserver) && route.path == submitPath && c.hasSmallBody()
 	err = s.acquireLimit(c, func(limits *callerLimits) error {
 		// Health checks have their own quota and no rate, so that readers cannot take a validator out of a load balancer.
 		if requests = &limits.requests; route.isHealthCheck() {
