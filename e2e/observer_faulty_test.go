@@ -203,7 +203,7 @@ func TestObserverBelievesNoOutcomeAndResendsWhatItsValidatorLost(t *testing.T) {
 	endpoint := client.Endpoint{URL: observer.url, HTTPClient: http.DefaultClient}
 	for index, test := range []struct {
 		falseOutcome client.Outcome
-		status       client.OutcomeStatus
+		status       client.TransferStatus
 		code         client.Code
 	}{
 		{client.Outcome{Status: client.StatusRefused, Code: client.CodeRateLimited}, client.StatusRefused, client.CodeRateLimited},

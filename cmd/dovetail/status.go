@@ -138,9 +138,6 @@ func readVersions(ctx context.Context, command *cobra.Command, ledger *client.Cl
 }
 
 func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
-	formatShare := func(stake uint64) string {
-		return fmt.Sprintf("%.1f%%", 100*float64(stake)/float64(max(node.TotalStake, 1)))
-	}
 	if node.Observer != nil {
 		fmt.Fprintf(output, "observer     %s", node.State)
 	} else if node.Validator != nil {
@@ -167,19 +164,9 @@ func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
 			fmt.Fprintf(output, "follows      %s %s\n", validator.URL, cmp.Or(validator.Problem, fmt.Sprint("at height ", validator.Height)))
 		}
 	}
-	fmt.Fprintf(output, "stake        %s reachable; a block needs more than 2/3\n", formatShare(node.ReachableStake))
-	for _, firm := range node.UnreachableFirms {
-		fmt.Fprintf(output, "unreachable  firm %d %q: %d of %d validators, %s of all stake\n",
-			firm.Firm, firm.Name, firm.UnreachableValidators, firm.ValidatorCount, formatShare(firm.UnreachableStake))
+	if node.TotalStake > 0 { // An observer that reaches no validator does not know it.
+		writeReachability(output, node)
 	}
-	nextSeed := fmt.Sprintf("%d shares of the next seed received", node.Beacon.ReceivedShares)
-	if node.Beacon.HasNextSeed {
-		nextSeed = "the next seed is known"
-	}
-	if node.Beacon.IsAbandoned {
-		nextSeed += "; this validator has ABANDONED the key"
-	}
-	fmt.Fprintf(output, "beacon       %d of %d shares reachable, threshold %d; %s\n", node.Beacon.ReachableShares, node.Beacon.TotalShares, node.Beacon.Threshold, nextSeed)
 	fmt.Fprintf(output, "transfers    %d pending", node.PendingTransfers)
 	if node.PendingTransfers > 0 {
 		fmt.Fprintf(output, ", the oldest for %s", formatAge(node.OldestPendingAgeMillis))
@@ -198,4 +185,23 @@ func writeDiagnosis(output io.Writer, node *client.Diagnosis) {
 	if len(node.Equivocators) > 0 {
 		fmt.Fprintf(output, "equivocated  validators %v; /v1/evidence has the proofs\n", node.Equivocators)
 	}
+}
+
+func writeReachability(output io.Writer, node *client.Diagnosis) {
+	formatShare := func(stake uint64) string {
+		return fmt.Sprintf("%.1f%%", 100*float64(stake)/float64(node.TotalStake))
+	}
+	fmt.Fprintf(output, "stake        %s reachable; a block needs more than 2/3\n", formatShare(node.ReachableStake))
+	for _, firm := range node.UnreachableFirms {
+		fmt.Fprintf(output, "unreachable  firm %d %q: %d of %d validators, %s of all stake\n",
+			firm.Firm, firm.Name, firm.UnreachableValidators, firm.ValidatorCount, formatShare(firm.UnreachableStake))
+	}
+	nextSeed := fmt.Sprintf("%d shares of the next seed received", node.Beacon.ReceivedShares)
+	if node.Beacon.HasNextSeed {
+		nextSeed = "the next seed is known"
+	}
+	if node.Beacon.IsAbandoned {
+		nextSeed += "; this validator has ABANDONED the key"
+	}
+	fmt.Fprintf(output, "beacon       %d of %d shares reachable, threshold %d; %s\n", node.Beacon.ReachableShares, node.Beacon.TotalShares, node.Beacon.Threshold, nextSeed)
 }

@@ -152,9 +152,11 @@ func (n *replica) collectHealth(sink metricSink) {
 	sink.addGauge("block_age_seconds", "Time since the latest block was applied.", float64(diagnosis.BlockAgeMillis)/1000)
 	sink.addGauge("round_interval_seconds", "Round interval of the network.", n.getRoundInterval().Seconds())
 	sink.addGauge("lag_blocks", "Certified blocks not yet applied.", float64(diagnosis.LagBlocks))
-	sink.addGauge("reachable_stake_ratio", "Share of stake that answers, this validator included.", float64(diagnosis.ReachableStake)/float64(max(diagnosis.TotalStake, 1)))
-	sink.addGauge("beacon_reachable_shares", "Beacon shares of firms with a reachable validator.", float64(diagnosis.Beacon.ReachableShares))
-	sink.addGauge("beacon_threshold_shares", "Beacon shares that a seed needs.", float64(diagnosis.Beacon.Threshold))
+	if diagnosis.TotalStake > 0 { // An observer that reaches no validator does not know it.
+		sink.addGauge("reachable_stake_ratio", "Share of stake that answers, this validator included.", float64(diagnosis.ReachableStake)/float64(diagnosis.TotalStake))
+		sink.addGauge("beacon_reachable_shares", "Beacon shares of firms with a reachable validator.", float64(diagnosis.Beacon.ReachableShares))
+		sink.addGauge("beacon_threshold_shares", "Beacon shares that a seed needs.", float64(diagnosis.Beacon.Threshold))
+	}
 	sink.addGauge("fork_height", "Lowest known height with two certified blocks; 0 if there is none.", float64(n.getForkHeight()))
 	sink.addGauge("equivocators", "Validators against which proof of equivocation is stored.", float64(len(diagnosis.Equivocators)))
 	sink.addGauge("pending_transfers", "Transfers accepted here and not yet certified.", float64(diagnosis.PendingTransfers))

@@ -75,7 +75,7 @@ func (o *observer) runTasks(parent context.Context, listeners []*api.Listener) e
 	if !o.ledger.IsReplayDeferred() {
 		o.tasks.Go(func() error { return o.followValidators(ctx) })
 	}
-	o.tasks.Go(func() error { o.Forwarder.Run(ctx); return nil })
+	o.tasks.Go(func() error { o.Run(ctx); return nil })
 	o.tasks.Go(func() error { o.runMonitor(ctx); return nil })
 	o.logger.Info("observer started", "release", release.GetName(), "genesis_hash", o.network, "height", o.ledger.Head().Header.Height,
 		"api_address", listeners[0].Addr().String(), "validators", o.config.Observer.Validators)

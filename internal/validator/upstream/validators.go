@@ -5,6 +5,7 @@ package upstream
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -29,6 +30,7 @@ const (
 	// minReportSpacing bounds the requests to a validator that catches up or is faulty.
 	minReportSpacing  = 5 * time.Millisecond
 	reconnectInterval = 250 * time.Millisecond
+	errorLogInterval  = 30 * time.Second
 	// For failurePenalty after a failed request, a validator is used only if no other is current.
 	failurePenalty = 10 * time.Second
 	// maxReportedHeight keeps arithmetic on a report far from overflow.
@@ -224,10 +226,12 @@ func (v *Validators) updateLink(index int, update func(*Link)) {
 }
 
 func (v *Validators) pollValidator(ctx context.Context, index int) {
+	var logTime time.Time
 	for ctx.Err() == nil {
 		err := v.explainError(v.runSession(ctx, index))
 		v.updateLink(index, func(link *Link) {
-			if (link.Err == nil || link.Err.Error() != err.Error()) && ctx.Err() == nil {
+			if (link.Err == nil || time.Since(logTime) > errorLogInterval) && ctx.Err() == nil {
+				logTime = time.Now()
 				v.config.Logger.Warn("cannot follow a validator", "url", link.URL, "error", err)
 			}
 			link.Err = err
@@ -279,7 +283,10 @@ func (v *Validators) explainError(err error) error {
 	case wire.CodeWrongNetwork:
 		return fmt.Errorf("belongs to another network than genesis_file: %w", err)
 	}
-	// The URL of the request has a height, which would make each error a new one.
+	if invalid, isInvalid := errors.AsType[*tls.CertificateVerificationError](err); isInvalid {
+		return fmt.Errorf("has a certificate that its URL or observer.tls_ca_file does not match: %w", invalid.Err)
+	}
+	// The caller names the host, and the query is of no use.
 	if requestErr, isRequestError := errors.AsType[*url.Error](err); isRequestError {
 		requestErr.URL = api.ReportPath
 	}

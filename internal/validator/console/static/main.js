@@ -24,7 +24,8 @@ function renderSummary(model) {
     : [];
   if (diagnosis) {
     tiles.push(...createTiles([
-      ['Reachable stake', formatShare(diagnosis.reachable_stake, diagnosis.total_stake)], ['Pending at this validator', diagnosis.pending_transfers],
+      ['Reachable stake', diagnosis.total_stake > 0 ? formatShare(diagnosis.reachable_stake, diagnosis.total_stake) : 'unknown'],
+      ['Pending at this validator', diagnosis.pending_transfers],
       [diagnosis.observer ? 'Observer' : `Validator ${diagnosis.validator ?? ''}`, diagnosis.state.replace('_', ' ')], ['Blocks behind', diagnosis.lag_blocks],
     ], model.diagnosis.isCurrent()));
   }
