@@ -11,7 +11,7 @@ import (
 // Limits of queues. They are consensus rules.
 const (
 	// MaxSettlements bounds the queued payments that one block examines, and so those that it settles. It is a part of MaxLedgerEntries.
-	MaxSettlements = 1 << 11
+	MaxSettlements = 1 << 10
 	// MaxQueuedAmount bounds the amount of a queueable transfer, so that no sum of one block's settlements overflows.
 	MaxQueuedAmount Amount = 1 << 50
 )

@@ -32,7 +32,7 @@ func (l *reservationLoad) commitQueued(count int, generatePayment func(index int
 }
 
 // BenchmarkOffsetting times the execution of blocks that each make the ledger examine as much as it may of 100,000 queued payments. With
-// "settling", each also settles all of that. Use a fixed count below 48, such as -benchtime 40x.
+// "settling", each also settles all of that. Use a fixed count below 90, such as -benchtime 40x.
 func BenchmarkOffsetting(b *testing.B) {
 	const queuedCount = 100_000
 	network := generateBenchmarkNetwork(b)
@@ -74,9 +74,9 @@ func BenchmarkOffsetting(b *testing.B) {
 			settledCount := 0
 			for b.Loop() {
 				var transactions []*protocol.Transaction
-				for index := range min(256, max(workload.accountCount, 34)) {
+				for index := range min(256, max(workload.accountCount, 18)) {
 					payer := l.Random.Uint64N(workload.accountCount)
-					if workload.isSettling && index >= 34 {
+					if workload.isSettling && index >= 18 {
 						break
 					} else if workload.isSettling {
 						payer = workload.accountCount - 1

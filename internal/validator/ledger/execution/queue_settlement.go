@@ -21,13 +21,13 @@ type queueLimits struct {
 	accountCount, paymentCount int
 }
 
-var defaultQueueLimits = queueLimits{listedCounts: [...]int{listReady: 256, listSweep: 128}, accountCount: 512, paymentCount: protocol.MaxSettlements}
+var defaultQueueLimits = queueLimits{listedCounts: [...]int{listReady: 128, listSweep: 64}, accountCount: 256, paymentCount: protocol.MaxSettlements}
 
 const (
 	// sweepPeriod is the number of blocks between two that take accounts from listSweep.
 	sweepPeriod = 32
-	// maxQueueBalance bounds the magnitude of a balance that a settlement changes, and is the highest sum of one block's settlements.
-	maxQueueBalance = protocol.MaxSettlements * protocol.MaxQueuedAmount
+	// maxQueueBalance bounds the magnitude of a balance that a settlement changes, and exceeds the sum of one block's settlements.
+	maxQueueBalance = 2 * protocol.MaxSettlements * protocol.MaxQueuedAmount
 )
 
 // notifyQueues follows an operation of signer whose actions have settled.
@@ -145,7 +145,8 @@ type participant struct {
 	// canSettle excludes an account that is closed, is of a suspended firm, or has a balance beyond maxQueueBalance.
 	canSettle, isPayer bool
 	// unread has what the examination has not read of a payer's lists, the highest priority first.
-	unread []paymentList
+	unread    []paymentList
+	readCount int
 }
 
 // examination is the part of the queues that one block reads.
@@ -190,20 +191,29 @@ func (e *examination) addPayer(account protocol.AccountID) {
 	payer.funds = min(max(unreserved+min(creditLimit, math.MaxInt64-max(unreserved, 0)), -maxQueueBalance), maxQueueBalance)
 }
 
-// loadCandidates reads the payers' queues in turns. A turn has the next payment of each payer, and its payees become payers of the next turn.
+// loadCandidates reads the payers' queues in turns. A turn has the next payment of each payer of which the fewest have been read, so a
+// new payer catches up first, and deep queues do not hide a long cycle.
 func (e *examination) loadCandidates() {
-	var active []*participant
+	var turn []*participant
 	var keys []statetable.Key
-	for remainingCount, payerCount := e.queueLimits.paymentCount, 0; ; remainingCount -= len(active) {
-		active = slices.DeleteFunc(append(active, e.payers[payerCount:]...), func(payer *participant) bool { return len(payer.unread) == 0 })
-		active, payerCount, keys = active[:min(len(active), remainingCount)], len(e.payers), keys[:0]
-		for _, payer := range active {
+	for remainingCount := e.queueLimits.paymentCount; remainingCount > 0; remainingCount -= len(turn) {
+		turn, keys = turn[:0], keys[:0]
+		for _, payer := range e.payers {
+			switch {
+			case len(payer.unread) == 0:
+			case len(turn) == 0 || payer.readCount < turn[0].readCount:
+				turn = append(turn[:0], payer)
+			case payer.readCount == turn[0].readCount && len(turn) < remainingCount:
+				turn = append(turn, payer)
+			}
+		}
+		for _, payer := range turn {
 			keys = append(keys, getQueuedKey(payer.id, payer.unread[0].first))
 		}
-		if e.loadPayments(keys); len(active) == 0 || e.err != nil {
+		if e.loadPayments(keys); len(turn) == 0 || e.err != nil {
 			return
 		}
-		for index, payer := range active {
+		for index, payer := range turn {
 			changed, _ := e.pending.FindValue(keys[index].Hash(), keys[index])
 			e.addCandidate(payer, changed.PendingTransfer)
 		}
@@ -213,6 +223,7 @@ func (e *examination) loadCandidates() {
 // addCandidate takes the first unread payment of payer. One that cannot settle whatever the funds does not hold back those behind it.
 func (e *examination) addCandidate(payer *participant, payment *PendingTransfer) {
 	list := &payer.unread[0]
+	payer.readCount++
 	if list.first, list.count = payment.Queue.next, list.count-1; list.count == 0 {
 		payer.unread = payer.unread[1:]
 	}

@@ -190,8 +190,8 @@ func TestBlockSettlesAtMostItsLimitAndLaterBlocksTheRest(t *testing.T) {
 		f.CommitTransactions(chunk...)
 	}
 	funding := f.BuildGovernance(ledgertest.BuildAdjustment(protocol.ActionFund, payer, 1<<40))
-	if counts := fmt.Sprint(len(f.CommitTransactions(funding))-1, len(f.CommitBlock()), len(f.CommitBlock())); counts != "2048 5 0" {
-		t.Errorf("the blocks have %s settlements, expected 2048 5 0", counts)
+	if counts := fmt.Sprint(len(f.CommitTransactions(funding))-1, len(f.CommitBlock()), len(f.CommitBlock())); counts != "1024 5 0" {
+		t.Errorf("the blocks have %s settlements, expected 1024 5 0", counts)
 	}
 }
 
@@ -287,4 +287,16 @@ func TestQueuesTakeNoPositionBeforeVersion5(t *testing.T) {
 	for _, transaction := range []*protocol.Transaction{f.BuildPayment(queueable), f.BuildCancellation(queueable), f.BuildReturn(protocol.OriginalProof{Transfer: queueable}, 1)} {
 		f.RequireNoPosition(transaction)
 	}
+}
+
+func TestLongCycleOfDeepQueuesSettlesInTheBlockThatCompletesIt(t *testing.T) {
+	f := newQueueFixture(t)
+	f.executor.SetQueueLimits(9, 9, 12)
+	buildPayment := func(index uint64) *protocol.Transaction {
+		return f.buildQueueable("", ledgertest.NewAccount(1, index%6), ledgertest.NewAccount(1, (index+1)%6), 5000, normal)
+	}
+	for index := range uint64(25) {
+		f.CommitTransactions(buildPayment(index % 5))
+	}
+	f.requireBlock("queued"+strings.Repeat(" :settled", 6), buildPayment(5))
 }

@@ -16,8 +16,8 @@ const (
 	pageBytes = 4096
 	// maxPageRowBytes excludes the level, the chained checksum, the row count and the page's own checksum.
 	maxPageRowBytes = pageBytes - 1 - 4 - 2 - store.ChecksumBytes
-	// cachedPageCount decoded pages take at most 14 MiB.
-	cachedPageCount = 1024
+	// cachedPageCount decoded pages take at most 56 MiB. They hold 100,000 queued payments.
+	cachedPageCount = 4096
 )
 
 // page is a node of a run's tree. Above level 0, a row has a child's first key and its page number.
