@@ -83,3 +83,8 @@ func (n Network) DigestCommit(round uint64, period uint32, block Hash) Hash {
 func (n Network) DigestTimeout(round uint64, period, lockRank uint32) Hash {
 	return n.Digest("timeout", encodeRoundPeriod(round, period), binary.BigEndian.AppendUint32(nil, lockRank))
 }
+
+// DigestTick returns the message of a tick vote, signed with the BLS key. No certificate holds one.
+func (n Network) DigestTick(round uint64, period uint32, number uint8) Hash {
+	return n.Digest("tick", encodeRoundPeriod(round, period), []byte{number})
+}

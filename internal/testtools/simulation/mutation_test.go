@@ -90,7 +90,7 @@ var mutations = []sourceMutation{
 	{"seed_release_height", "seed.go", "header.Height < c.parameters.GetSeedHeight(epoch)", "header.Height+1 < c.parameters.GetSeedHeight(epoch)"},
 }
 
-// progressMutations each remove one rule without which faulty stake under 1/3 halts the ledger.
+// progressMutations each remove one rule without which faulty stake under 1/3, a slow quorum or an outage stalls the ledger.
 var progressMutations = []sourceMutation{
 	{"cancelling_keys", "aggregator.go", "isOneSubset || len(group.verified) == 0", "isOneSubset || true"},
 	{"first_blocks_retained", "retention.go", "append(r.retained[:min(len(r.retained), firstEmptyPeriod)], block)", "append(r.retained[max(len(r.retained)+1-firstEmptyPeriod, 0):], block)"},
@@ -98,6 +98,18 @@ var progressMutations = []sourceMutation{
 	{"lock_needs_body", "retention.go", "b.prepared.Period < firstEmptyPeriod || b.body != nil", "true"},
 	{"durable_locked_body", "retention.go", "block.isEmpty() && !slices.Contains(r.retained, block)", "false"},
 	{"timers_ignore_period", "timing.go", "timers.stakeVote = 4 * step", "timers.step += time.Duration(min(period*period, 1024)) * 40 * time.Millisecond\ntimers.stakeVote = 4 * timers.step"},
+	{"timeout_needs_ticks", "period_timer.go", "t.tickQuorum.getNumber() >= tick {", "true {"},
+	{"ticks_of_version_4_are_optional", "period_timer.go", "rules.ConsensusMessageFormat >= extendedFormat", "rules != nil"},
+	{"tick_quorum_verification", "tick.go", " || !r.epoch.verifyStakeQuorum(c.network.DigestTick(m.Round, m.Period, m.Number), &m.Quorum)", ""},
+	{"tick_quorum_of_period", "tick.go", "m.RoundPeriod != p.RoundPeriod || ", ""},
+	{"tick_waits_for_write", "tick.go", " || c.recorder.isSaving || c.recorder.isDirty", ""},
+	{"tick_waits_for_execution", "tick.go", "waitStart + c.timing.getExecutionTimeout()", "waitStart"},
+	{"tick_resend_has_quorum", "tick.go", "m.Previous != nil {", "false {"},
+	{"tick_resend_gets_quorum", "tick.go", "m.IsResend && c.chargeResponse", "false && c.chargeResponse"},
+	{"outage_ends_ticks", "core.go", "c.current.period.maxTickWait = 0", ""},
+	{"long_periods", "suspension.go", "return computeExtension(period)", "return 0"},
+	{"return_suspends", "suspension.go", "if now < s.end {", "if false {"},
+	{"return_limit", "suspension.go", " || now < s.nextReturnTimes[peer]", ""},
 	{"timeout_follows_lock", "stake_vote.go", "!p.timeout.isCast || isOutdated", "!p.timeout.isCast || isOutdated && false"},
 	{"resend_to_random_peer", "stake_vote.go", "c.samplePeers(r.epoch, 1)", "c.samplePeers(r.epoch, 0)"},
 	{"seed_request_to_random_peer", "seed.go", "c.samplePeers(s.signers, 1)", "c.samplePeers(s.signers, 0)"},

@@ -72,6 +72,8 @@ type process struct {
 	heldBatches   map[protocol.Hash]bool
 	catchUpHeight uint64
 	isCatchingUp  bool
+	// silentCheckCount counts the consecutive outage checks that found no quorum.
+	silentCheckCount int
 }
 
 func (p *process) readClocks() consensus.Instant {

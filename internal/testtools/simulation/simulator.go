@@ -86,6 +86,9 @@ func (s *simulator) initialize() error {
 		s.schedule(fault.At, func() { s.injectFault(fault) })
 	}
 	s.schedule(s.HealAt, s.heal)
+	if len(s.Faults) > 0 {
+		s.schedule(0, s.reportOutages)
+	}
 	return nil
 }
 

@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -78,9 +76,39 @@ func TestLedgerResumesAfterANarrowSplitAmongSmallValidators(t *testing.T) {
 	scenario.HealAt, scenario.HealthyRounds, scenario.HealthyTimeout = steadyTime+115*time.Second, 5, time.Hour
 	scenario.RecoverAt, scenario.MaxHealthyGap = scenario.HealAt-partitionDuration, 14*time.Second
 	scenario.Faults = []Fault{{Kind: Partition, At: scenario.RecoverAt, Duration: partitionDuration, Targets: []protocol.ValidatorID{0}}}
-	violation := Run(scenario).Violation
-	if !errors.Is(violation, ErrSlowResumption) {
-		require.NoError(t, violation)
+	runScenario(t, scenario)
+}
+
+// Validator 3 fails to start several times while the quorum needs validator 0, whose slow disk then hangs.
+func TestLedgerResumesWhenAValidatorReturnsAfterFailedStarts(t *testing.T) {
+	t.Parallel()
+	const startInterval, failedStartCount = 20 * time.Second, 6
+	for seed := uint64(1); seed <= 20; seed++ {
+		scenario := newSlowQuorumScenario(seed, 4, 1, Honest, Slowness{Sync: 8 * time.Second})
+		scenario.SetBehavior(Censor, 0) // Only honest validators must reach the final height.
+		scenario.HealAt, scenario.HealthyRounds, scenario.MaxHealthyGap = 6*time.Minute+time.Duration(seed)*time.Second, 5, maxResumeTime
+		scenario.RecoverAt, scenario.RecoveredValidators = scenario.HealAt-20*time.Second, map[protocol.ValidatorID]Slowness{0: {Sync: 10 * time.Hour}}
+		for index := range time.Duration(failedStartCount + 1) {
+			fault := Fault{Kind: Crash, At: time.Minute + index*startInterval, Duration: startInterval - millisecond, Targets: []protocol.ValidatorID{3}}
+			if index == failedStartCount {
+				fault.Duration = time.Hour
+			}
+			scenario.Faults = append(scenario.Faults, fault)
+		}
+		runScenario(t, scenario)
 	}
-	require.ExpectFailure(t, "consensus-narrow-split-waits-out-extension", violation)
+}
+
+// Each round first fails the periods whose wait for ticks is too short.
+func TestLedgerAdvancesWithSlowQuorumUnderVersion4(t *testing.T) {
+	t.Parallel()
+	for name, slowness := range map[string]Slowness{"link": {Delay: 2 * time.Second}, "disk": {Sync: 5 * time.Second}, "CPU": {Execution: 5 * time.Second}} {
+		for seed := uint64(1); seed <= 5; seed++ {
+			scenario := newSlowQuorumScenario(seed, 4, 1, Silent, slowness)
+			scenario.InitialVersion, scenario.ActivationEpoch, scenario.MaxHealthyGap = protocol.Version4, 1000, 90*time.Second
+			blocks := listBlocksAfter(runScenario(t, scenario), steadyTime)
+			requireBatches(t, blocks)
+			t.Logf("%s: mean interval is %v", name, getMeanInterval(blocks))
+		}
+	}
 }

@@ -110,6 +110,15 @@ func (c *Core) verifyPending(epoch *epochState, group *voteGroup) {
 	}
 }
 
+// verifyQuorum reports whether the valid votes of group, which may be nil, are a quorum. It verifies none before they can be.
+func (c *Core) verifyQuorum(epoch *epochState, group *voteGroup) bool {
+	if group == nil || !epoch.isQuorum(group.stake) {
+		return false
+	}
+	c.verifyPending(epoch, group)
+	return epoch.isQuorum(group.stake)
+}
+
 // bisectVotes reports whether votes are valid as a whole. Each verified subset has a valid aggregate and
 // is never divided again, so the sum of all verified votes needs no further pairing.
 func (c *Core) bisectVotes(epoch *epochState, group *voteGroup, votes []pooledVote, isKnownInvalid bool) bool {
@@ -188,10 +197,7 @@ func (c *Core) admitBlockVote(r *round, pool *votePool, e MessageReceived, m *Bl
 // addBlockVote returns the quorum that m completes, or nil.
 func (c *Core) addBlockVote(r *round, pool *votePool, e MessageReceived, m *BlockVote) *BlockQuorum {
 	group := c.addVote(r.epoch, pool, e, groupKey{block: m.Block}, r.epoch.DecodeVoteWithY(m.Signature, m.SignatureY))
-	if group == nil || !r.epoch.isQuorum(group.stake) {
-		return nil
-	}
-	if c.verifyPending(r.epoch, group); !r.epoch.isQuorum(group.stake) {
+	if !c.verifyQuorum(r.epoch, group) {
 		return nil
 	}
 	r.period.isAggregator = true

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/percentile"
@@ -76,6 +77,7 @@ type clock struct {
 	// probedOrigins has an upper bound of each peer's clock. A peer reads its clock after a probe was sent, so no delay
 	// can make that clock seem earlier than it is.
 	probedOrigins map[protocol.ValidatorID]protocol.Time
+	prober        clockProber
 }
 
 type peerClock struct {
@@ -89,8 +91,9 @@ func computeOrigin(reading protocol.Time, monotonic time.Duration) protocol.Time
 
 func computeDistance(a, b protocol.Time) protocol.Time { return max(a-b, b-a) }
 
-func newClock(now Instant, isDeclared bool) clock {
+func newClock(now Instant, isDeclared bool, random *rand.Rand) clock {
 	c := clock{
+		prober:        newClockProber(random),
 		isUnchecked:   isDeclared,
 		samples:       percentile.NewWindow[protocol.Time](clockSampleCount),
 		skewedPeers:   make(map[protocol.ValidatorID]peerClock),
@@ -248,8 +251,6 @@ func (c *clock) checkDeclaredClock(epoch *epochState, origins map[protocol.Valid
 	c.source, c.isUnchecked = sourceHost, false
 }
 
-func (e *epochState) includesTenthOfStake(stake uint64) bool { return 10*stake >= e.GetTotalStake() }
-
 // adoptPeerOrigin takes origin, which an honest clock has reached, if an honest clock is also near it. Faulty stake
 // could otherwise choose any earlier time.
 func (c *clock) adoptPeerOrigin(epoch *epochState, origin protocol.Time) {
@@ -315,13 +316,6 @@ func (c *clock) seemsAhead() bool { return c.getScheduleOffset() < -maxClockStep
 // needsProbes reports whether peers' times could confirm the clock, a lead that the samples show, or a jump of the wall clock ahead.
 func (c *clock) needsProbes() bool {
 	return !c.isConfirmed() || c.seemsAhead() || c.wallOrigin > c.origin+maxClockStep
-}
-
-// addProbedTime takes the Time of the reply to a probe that was sent at sentAt.
-func (c *clock) addProbedTime(peer protocol.ValidatorID, peerTime protocol.Time, sentAt time.Duration) {
-	if peerTime != 0 {
-		c.probedOrigins[peer] = computeOrigin(peerTime, sentAt)
-	}
 }
 
 // getVerifiedOrigin returns the origin, corrected by the samples. It is set back by more than maxClockStep only as far as

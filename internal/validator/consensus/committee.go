@@ -17,8 +17,6 @@ type committeeStep struct {
 	hasDrawn bool
 	votes    map[protocol.ValidatorID]*CommitteeVote
 	tallies  []*tally
-	// seatCount is the sum over tallies.
-	seatCount uint32
 	// deferred holds unverified votes, at most one of each member; see deferCommitteeVote.
 	deferred []*CommitteeVote
 	// isSplit means that a vote named another block than firstVote before the quorum.
@@ -125,15 +123,32 @@ func (c *Core) isLastVoteDue(r *round, choice *candidate) bool {
 	if slices.ContainsFunc(p.candidates[:slices.Index(p.candidates, choice)], func(better *candidate) bool { return better.block.validity == validityPending }) {
 		delay = p.timers.validation * 3 / 4
 	}
-	dueAt := p.firstVoteTime + delay + c.getLastStepDelay(p)
+	var tick uint8 = lastStepTick
 	if leader := c.findLeadingCandidate(r); leader != nil && leader != choice {
-		// The leading proposal's body or batches may need a round trip on a slow link.
-		dueAt = max(dueAt, p.end-p.timers.step+c.getLastStepDelay(p))
-	} else if leader != nil && p.splitAt > 0 {
-		// The votes that the extension waited for have arrived. The remaining ones get an ordinary timeout.
-		dueAt = min(dueAt, max(p.firstVoteTime+delay, p.splitAt+p.timers.validation))
+		tick = fetchTick
 	}
-	return c.pollTimer(dueAt)
+	return c.pollTimer(p.delayUntilTick(p.firstVoteTime+delay+c.suspension.getExtension(c.now, p.Period)/2, tick))
+}
+
+// findLeadingCandidate returns the acceptable proposal with the most seats in one of the steps before the last, or nil.
+// The last step prefers it, because the others may be unable to get the batches of a slow validator's better proposal.
+func (c *Core) findLeadingCandidate(r *round) (leader *candidate) {
+	p := r.period
+	var leaderSeats uint32
+	for _, candidate := range p.candidates {
+		var seats uint32
+		for step := range protocol.MaxCommitteeStep {
+			for _, t := range p.steps[step].tallies {
+				if t.block == candidate.block.hash {
+					seats = max(seats, t.seats)
+				}
+			}
+		}
+		if (leader == nil || seats > leaderSeats) && !c.isCandidateRejected(r, candidate) && r.isJustified(candidate.block) {
+			leader, leaderSeats = candidate, seats
+		}
+	}
+	return leader
 }
 
 // chooseCandidate returns the proposal to vote for, or nil. Step 0 waits for the best proposal; later
@@ -243,9 +258,6 @@ func (c *Core) countCommitteeVote(r *round, vote *CommitteeVote, seats Seats) {
 	if t.seats >= threshold {
 		return
 	}
-	if step.seatCount += seats.Count; vote.Step == protocol.MaxCommitteeStep-1 && step.seatCount >= threshold {
-		p.splitAt = cmp.Or(p.splitAt, c.now)
-	}
 	t.unverified, t.seats = append(t.unverified, unverifiedVote{vote, seats.Count}), t.seats+seats.Count
 	if t.seats < threshold {
 		return
@@ -273,7 +285,7 @@ func (c *Core) verifyTally(r *round, step *committeeStep, t *tally) {
 			t.votes = append(t.votes, vote.CommitteeSignature)
 			continue
 		}
-		t.seats, step.seatCount = t.seats-vote.seatCount, step.seatCount-vote.seatCount
+		t.seats -= vote.seatCount
 		delete(step.votes, vote.Validator)
 		c.recordFailure(vote.Validator)
 	}

@@ -63,25 +63,21 @@ type Core struct {
 	current *round
 	overlap overlapState
 
-	restart     restartState
-	recorder    recorder
-	seed        seedState
-	timing      timing
-	extension   extensionState
-	prober      prober
-	clock       clock
-	clockProber clockProber
-	lag         lagState
-	buffer      messageBuffer
-	copies      []delayedCopy
+	restart    restartState
+	recorder   recorder
+	seed       seedState
+	timing     timing
+	suspension suspension
+	clock      clock
+	lag        lagState
+	buffer     messageBuffer
+	copies     []delayedCopy
 	// failures counts each peer's invalid messages, and invalidSigners has the senders of invalid stake
 	// votes, until failureResetAt.
 	failures       map[protocol.ValidatorID]int
 	invalidSigners protocol.Bitmap
 	failureResetAt time.Duration
 	counters       Counters
-	// firstUnansweredProbeTimes has the time of the first probe to each peer since its latest message of a recent round.
-	firstUnansweredProbeTimes map[protocol.ValidatorID]time.Duration
 
 	// now is the monotonic time of the event that is being handled.
 	now      time.Duration
@@ -107,16 +103,12 @@ func New(config Config, now Instant) (*Core, error) {
 		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered, config.AwaitsLaunch, config.ClaimTime),
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(config.Parameters.GetRoundInterval(&config.Head.Header)),
-		extension:       newExtensionState(),
+		suspension:      suspension{nextReturnTimes: make(map[protocol.ValidatorID]time.Duration)},
 		overlap:         overlapState{startedRounds: make(map[protocol.Hash]uint64)},
 		failures:        make(map[protocol.ValidatorID]int),
-		clock:           newClock(now, config.IsClockDeclared),
 		now:             now.Monotonic,
-
-		firstUnansweredProbeTimes: make(map[protocol.ValidatorID]time.Duration),
 	}
-	// Validators begin at different peers, so that none gets every first probe.
-	c.prober.nextIndex = c.random.IntN(math.MaxUint16)
+	c.clock = newClock(now, config.IsClockDeclared, c.random)
 	c.setHead(config.Head)
 	c.seed.restoreSeed(config.Seed)
 	c.deadline = now.Monotonic
@@ -138,7 +130,6 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case MessageReceived:
 		c.counters.ReceivedMessages[e.Message.Kind()]++
 		c.counters.ReceivedBytes[e.Message.Kind()] += uint64(e.Size)
-		c.recordPresence(e)
 		c.handleMessage(e)
 	case RecordSaved:
 		c.handleRecordSaved(e)
@@ -147,9 +138,8 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case BlockValidated:
 		c.handleBlockValidated(e)
 	case QuorumSilent:
-		for _, r := range c.listRounds() {
-			r.hadOutage, r.period.isInterrupted = r == c.current, true
-		}
+		// The outage has probably lost the proposals, and its end should not wait for ticks.
+		c.current.period.maxTickWait = 0
 	case BlockApplied:
 		if e.Block.Header.Height == c.current.number {
 			c.setHead(e.Block)
@@ -196,6 +186,13 @@ func (c *Core) handleMessage(e MessageReceived) {
 		if c.admitQuorum(e, m.RoundPeriod) {
 			c.acceptTimeoutQuorum(e.From, m)
 		}
+	case *TickVote:
+		c.handleTickVote(e, m)
+	case *TickQuorum:
+		if c.current.period.IsBefore(m.RoundPeriod) {
+			c.bufferMessage(e, m.RoundPeriod)
+		}
+		c.acceptTickQuorum(e.From, m)
 	case *CommitQuorum:
 		c.handleCommitQuorum(e, m)
 	case *Request:
@@ -220,15 +217,26 @@ func (c *Core) advance() {
 	c.advanceClockProbe()
 	c.advanceSeed()
 	c.advanceSelection(c.current)
-	c.advanceExtension()
 	c.advanceStakeVotes()
 	c.advanceDecision()
 	c.advanceOverlap()
 	c.advanceResend()
-	c.advanceProbe()
+	c.advanceTicks()
 	c.advanceCatchUp()
 	c.advanceCopies()
 	c.saveRecord()
+}
+
+func (c *Core) advanceClockProbe() {
+	probe, nextAt := c.clock.pollProbe(c.current.epoch, c.restart.isComplete)
+	c.scheduleTick(nextAt)
+	c.sendProbe(probe)
+}
+
+func (c *Core) sendProbe(probe *Send) {
+	if probe != nil && len(probe.To) > 0 {
+		c.emit(*probe)
+	}
 }
 
 func (c *Core) hasReached(moment time.Duration) bool { return c.now >= moment }

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -66,6 +68,25 @@ func (e *epochState) isQuorum(stake uint64) bool {
 // includesHonestStake reports whether stake is too much to be all faulty.
 func (e *epochState) includesHonestStake(stake uint64) bool { return 3*stake >= e.GetTotalStake() }
 
+func (e *epochState) includesTenthOfStake(stake uint64) bool { return 10*stake >= e.GetTotalStake() }
+
+// findHonestValue returns the highest value that validators with at least 1/3 of stake reach, or 0. Faulty
+// stake cannot raise it above the value of every honest validator.
+func findHonestValue(epoch *epochState, values map[protocol.ValidatorID]protocol.Time) protocol.Time {
+	return findValueOfStake(epoch, values, epoch.includesHonestStake)
+}
+
+// findValueOfStake returns the highest value that validators whose stake satisfies isEnough reach, or 0.
+func findValueOfStake(epoch *epochState, values map[protocol.ValidatorID]protocol.Time, isEnough func(stake uint64) bool) protocol.Time {
+	var stake uint64
+	for _, id := range slices.SortedFunc(maps.Keys(values), func(a, b protocol.ValidatorID) int { return cmp.Compare(values[b], values[a]) }) {
+		if stake += epoch.getStake(id); isEnough(stake) {
+			return values[id]
+		}
+	}
+	return 0
+}
+
 // sampleValidator draws a member with probability proportional to its stake.
 func (e *epochState) sampleValidator(random *rand.Rand) *protocol.Validator {
 	validators := e.GetSnapshot().Validators
@@ -113,18 +134,27 @@ type collectorRoute struct {
 }
 
 func (r *collectorRoute) takeTargets(epoch *epochState, roundPeriod RoundPeriod) []protocol.ValidatorID {
+	defer r.widen()
+	return r.listTargets(epoch, roundPeriod)
+}
+
+// listTargets returns the fixed collectors and those of the window.
+func (r *collectorRoute) listTargets(epoch *epochState, roundPeriod RoundPeriod) []protocol.ValidatorID {
 	if r.collectors == nil {
 		r.collectors = epoch.listCollectors(roundPeriod)
 	}
 	fixedCount := min(fixedCollectorCount, len(r.collectors))
 	targets := slices.Clone(r.collectors[:fixedCount])
 	rest := r.collectors[fixedCount:]
-	for range min(r.windowSize, len(rest)) {
-		targets = append(targets, rest[r.offset%len(rest)])
-		r.offset++
+	for index := range min(r.windowSize, len(rest)) {
+		targets = append(targets, rest[(r.offset+index)%len(rest)])
 	}
-	r.windowSize = min(max(2*r.windowSize, fixedCollectorCount), maxCollectorWindow)
 	return targets
+}
+
+// widen moves the window past its collectors, and doubles it.
+func (r *collectorRoute) widen() {
+	r.offset, r.windowSize = r.offset+r.windowSize, min(max(2*r.windowSize, fixedCollectorCount), maxCollectorWindow)
 }
 
 // samplePeers returns up to count members other than the local one, weighted by stake.

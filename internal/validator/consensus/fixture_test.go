@@ -29,8 +29,12 @@ type fixture struct {
 	// actions accumulates until takeActions.
 	actions []consensus.Action
 	// defersSaves leaves SaveRecord unanswered.
-	defersSaves  bool
-	pairingCount int
+	defersSaves bool
+	// defersValidations leaves ValidateBlock unanswered.
+	defersValidations bool
+	// withholdsTicks leaves TickVote unanswered.
+	withholdsTicks bool
+	pairingCount   int
 	// proofCount counts the verified sortition proofs.
 	proofCount int
 	// isUnsynchronized leaves the wall clock unconfirmed.
@@ -115,7 +119,7 @@ func (f *fixture) start() {
 	f.handle(consensus.Tick{})
 }
 
-// handle also answers SaveRecord and ValidateBlock.
+// handle also answers SaveRecord, ValidateBlock and each TickVote.
 func (f *fixture) handle(event consensus.Event) {
 	actions := slices.Clone(f.core.Handle(f.readClocks(), event))
 	f.actions = append(f.actions, actions...)
@@ -127,7 +131,13 @@ func (f *fixture) handle(event consensus.Event) {
 				f.handle(consensus.RecordSaved{})
 			}
 		case consensus.ValidateBlock:
-			f.handle(consensus.BlockValidated{Hash: a.Hash})
+			if !f.defersValidations {
+				f.handle(consensus.BlockValidated{Hash: a.Hash})
+			}
+		case consensus.Send:
+			if vote, isTick := a.Message.(*consensus.TickVote); isTick && !f.withholdsTicks {
+				f.receive(1, f.buildTickQuorum(vote.RoundPeriod, vote.Number, len(f.keys)))
+			}
 		}
 	}
 }

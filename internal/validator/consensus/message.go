@@ -30,6 +30,8 @@ const (
 	KindEvidence
 	KindSeedShares
 	KindSeed
+	KindTickVote
+	KindTickQuorum
 	// KindCount is the number of kinds.
 	KindCount
 )
@@ -55,6 +57,8 @@ var messageKinds = [KindCount]struct {
 	KindEvidence:        {"evidence", func() Message { return new(Evidence) }},
 	KindSeedShares:      {"seed_shares", func() Message { return new(SeedShares) }},
 	KindSeed:            {"seed", func() Message { return new(Seed) }},
+	KindTickVote:        {"tick_vote", func() Message { return new(TickVote) }},
+	KindTickQuorum:      {"tick_quorum", func() Message { return new(TickQuorum) }},
 }
 
 func (k Kind) String() string {

@@ -172,3 +172,59 @@ func (m *TimeoutQuorum) GetReportedRank() uint32 {
 	}
 	return m.Aggregates[len(m.Aggregates)-1].LockRank
 }
+
+// TickVote shows that its sender has the quorum of the previous tick, and no pending work. It binds nobody. Only Validator
+// itself may send it.
+type TickVote struct {
+	RoundPeriod
+	// Number counts from 1 in each period.
+	Number    uint8
+	Validator protocol.ValidatorID
+	Signature protocol.BLSSignature
+	// IsResend asks a receiver that holds a later quorum to send it. Only a resend has Previous.
+	IsResend bool
+	Previous *TickQuorum
+}
+
+// Kind implements Message.
+func (*TickVote) Kind() Kind { return KindTickVote }
+
+// Code implements codec.Message.
+func (m *TickVote) Code(c *codec.Coder) {
+	m.code(c)
+	codec.Uint8(c, &m.Number)
+	codec.Uint16(c, &m.Validator)
+	c.Fixed(m.Signature[:])
+	c.Bool(&m.IsResend)
+	codec.Optional(c, &m.Previous, (*TickQuorum).Code)
+}
+
+// Digest returns the message of Signature.
+func (m *TickVote) Digest(network protocol.Network) protocol.Hash {
+	return network.DigestTick(m.Round, m.Period, m.Number)
+}
+
+// TickQuorum aggregates the tick votes of more than 2/3 of the stake.
+type TickQuorum struct {
+	RoundPeriod
+	Number uint8
+	Quorum protocol.StakeQuorum
+}
+
+// Kind implements Message.
+func (*TickQuorum) Kind() Kind { return KindTickQuorum }
+
+// Code implements codec.Message.
+func (m *TickQuorum) Code(c *codec.Coder) {
+	m.code(c)
+	codec.Uint8(c, &m.Number)
+	m.Quorum.Code(c)
+}
+
+// getNumber returns 0 if m is nil.
+func (m *TickQuorum) getNumber() uint8 {
+	if m == nil {
+		return 0
+	}
+	return m.Number
+}

@@ -229,22 +229,6 @@ func TestStalledValidatorReachesEveryPeer(t *testing.T) {
 	}
 }
 
-func TestOnlyOneThirdOfStakeLengthensTimers(t *testing.T) {
-	for slowCount, isLengthened := range map[int]bool{2: false, 3: true} {
-		f := newVotingFixture(t, 9)
-		for period := range uint32(3) {
-			f.takeActions()
-			f.receive(1, f.buildTimeoutQuorum(period, nil))
-			nonce := listSent[*consensus.StatusRequest](f)[0].Nonce
-			f.wait(5 * time.Second)
-			for id := 1; id <= slowCount; id++ {
-				f.receive(id, &consensus.StatusReply{Nonce: nonce})
-			}
-		}
-		expectSent[*consensus.TimeoutVote](f, !isLengthened, "within 5 s of the third period")
-	}
-}
-
 func TestOnlyOneThirdOfStakeWidensTheClockRule(t *testing.T) {
 	for _, test := range []struct {
 		leadingCount int

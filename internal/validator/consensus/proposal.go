@@ -70,8 +70,10 @@ func (c *Core) advanceSelection(r *round) {
 		}
 		c.verifyRunnersUp(r)
 		c.obtainBestProposals(r)
-		if leader := c.findLeadingCandidate(r); leader != nil {
-			c.obtainBlock(r, leader.block)
+		if c.pollTimer(r.period.getStepStart(protocol.MaxCommitteeStep - 1)) {
+			if leader := c.findLeadingCandidate(r); leader != nil {
+				c.obtainBlock(r, leader.block)
+			}
 		}
 	} else {
 		c.obtainBlock(r, r.ensureBlock(quorum.Block))
@@ -100,6 +102,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 	case p.Period == 0 && !own.isBuilding && own.rank >= runnerUpRank && !c.needsRunnersUp(r):
 	case !own.isBuilding && c.clock.isConfirmed():
 		own.isBuilding = true
+		c.timing.startExecution(execution{RoundPeriod: p.RoundPeriod}, c.now)
 		c.emit(BuildBlock{
 			Parent:         r.parent,
 			Ancestors:      c.listAncestorManifests(r),
@@ -115,6 +118,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 }
 
 func (c *Core) handleBlockBuilt(body *protocol.Block) {
+	c.timing.finishExecution(execution{RoundPeriod: RoundPeriod{body.Header.Height, body.Header.Period}}, c.now)
 	r := c.findRound(body.Header.Height)
 	if r == nil || r.parentHash != body.Header.Parent || r.period.Period != body.Header.Period {
 		return
@@ -306,6 +310,7 @@ func (c *Core) storeBody(r *round, from protocol.ValidatorID, body *protocol.Blo
 
 func (c *Core) handleBlockValidated(e BlockValidated) {
 	for _, r := range c.listRounds() {
+		c.timing.finishExecution(execution{RoundPeriod{Round: r.number}, e.Hash}, c.now)
 		if block := r.findBlock(e.Hash); block != nil && block.validity == validityPending {
 			block.validity, block.omitsOverdueBatch = validityValid, e.OmitsOverdueBatch && block.body.Header.Period < firstReducedPeriod
 			if e.Err != nil {
@@ -447,6 +452,7 @@ func (c *Core) obtainBlock(r *round, block *blockState) {
 func (c *Core) validateBlock(r *round, block *blockState) {
 	if block.validity == validityUnknown {
 		block.validity, block.validationStart = validityPending, c.now
+		c.timing.startExecution(execution{RoundPeriod{Round: r.number}, block.hash}, c.now)
 		c.emit(ValidateBlock{Hash: block.hash, Block: block.body, Parent: r.parent, Ancestors: c.listAncestorManifests(r), Holders: slices.Clone(block.holders)})
 	}
 }

@@ -68,9 +68,6 @@ func (c *Core) adoptLock(r *round, m *PrepareQuorum) {
 	if m.Period > r.period.Period {
 		c.enterPeriod(m.Period, nil)
 	}
-	if r == c.current && r.hasCurrentLock() {
-		c.recordQuorumDelay(r.period.prepare.castAt)
-	}
 	// An aggregator also passes on another's quorum, which a faulty one may have sent only to aggregators.
 	if r.period.isAggregator && r.hasCurrentLock() {
 		c.emit(Broadcast{&PrepareQuorum{BlockQuorum: m.BlockQuorum, Parent: r.getSignedParent()}})
@@ -103,9 +100,6 @@ func (c *Core) acceptCommitQuorum(from protocol.ValidatorID, m *CommitQuorum) {
 func (c *Core) adoptDecision(from protocol.ValidatorID, m *CommitQuorum) {
 	r := c.current
 	r.decision = m
-	if m.Period == r.period.Period {
-		c.recordQuorumDelay(r.period.commit.castAt)
-	}
 	r.ensureBlock(m.Block).addHolder(from)
 	c.counters.Rounds++
 	if m.Period > 0 {
@@ -126,7 +120,7 @@ func (c *Core) acceptTimeoutQuorum(from protocol.ValidatorID, m *TimeoutQuorum) 
 	isUseful := m.Period >= p.Period ||
 		m.Period+1 == p.Period && !r.hasCurrentLock() && m.GetReportedRank() < p.justification.GetReportedRank()
 	if m.IsPartial {
-		isUseful = m.Period == p.Period && p.partialTimeoutAt == 0 && c.mayTimeOut(r)
+		isUseful = m.Period == p.Period && !p.timeout.isCast && c.mayTimeOut(r)
 	}
 	if !isUseful {
 		return
@@ -183,16 +177,10 @@ func (c *Core) adoptTimeoutQuorum(m *TimeoutQuorum) {
 	r := c.current
 	switch {
 	case m.IsPartial:
-		c.recordPartialTimeout()
 		if c.mayTimeOut(r) {
 			c.castTimeout()
 		}
 	case m.Period >= r.period.Period:
-		if m.Period == r.period.Period {
-			// Every honest validator times out on a partial quorum, so this wait does not depend on anybody's timers.
-			c.recordQuorumDelay(r.period.partialTimeoutAt)
-			c.recordPartialTimeout()
-		}
 		c.enterPeriod(m.Period+1, m)
 	default:
 		r.period.justification = m

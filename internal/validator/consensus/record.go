@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -95,7 +94,6 @@ type recorder struct {
 	// happens only if damage has shortened the ledger. Until then the validator must not vote or reply.
 	unrestored                *record
 	isDirty, isSaving         bool
-	saveStart                 time.Duration
 	unsavedVotes, savingVotes []*ownVote
 	// savingPeriod and savingLockRank are those of the latest SaveRecord.
 	savingPeriod   RoundPeriod
@@ -112,7 +110,7 @@ func (c *Core) saveRecord() {
 	if !recorder.isDirty || recorder.isSaving || recorder.unrestored != nil {
 		return
 	}
-	recorder.isDirty, recorder.isSaving, recorder.saveStart = false, true, c.now
+	recorder.isDirty, recorder.isSaving = false, true
 	recorder.savingVotes, recorder.unsavedVotes = recorder.unsavedVotes, nil
 	r, p := c.current, c.current.period
 	recorder.savingPeriod, recorder.savingLockRank = p.RoundPeriod, r.lock.GetRank()
@@ -135,7 +133,6 @@ func (c *Core) saveRecord() {
 func (c *Core) handleRecordSaved(e RecordSaved) {
 	votes := c.recorder.savingVotes
 	c.recorder.isSaving, c.recorder.savingVotes = false, nil
-	c.timing.saveDurations.Add(c.now - c.recorder.saveStart)
 	for _, r := range c.listRounds() {
 		votes = r.cancelIncompletePrepare(votes, e.IncompleteManifests)
 	}

@@ -86,7 +86,7 @@ func (c *Core) mayVote(r *round) bool {
 func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) {
 	s := &c.restart
 	if !m.IsReaction {
-		c.handlePeerReturn(from)
+		c.suspension.addReturn(c.now, c.current.period.Period, c.current.epoch, from)
 	}
 	if !c.chargeResponse(from, statusResponseCost) {
 		return
@@ -106,10 +106,7 @@ func (c *Core) hasCountedReply(peer protocol.ValidatorID) bool {
 }
 
 func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
-	if c.prober.addReply(from, m.Nonce, c.now) {
-		c.shortenTimers()
-	}
-	c.recordPeerTime(from, m)
+	c.clock.addReply(from, m)
 	if m.Commit != nil {
 		c.acceptCommitQuorum(from, m.Commit)
 	}
@@ -182,7 +179,7 @@ func (c *Core) advanceRestart() {
 		}
 		if c.pollReplyQuorum() {
 			s.isComplete, s.replies, s.tallies = true, nil, [2]replyTally{}
-			c.suspendExtension()
+			c.suspension.begin(c.now)
 		} else {
 			c.requestStatus()
 		}

@@ -10,9 +10,6 @@ import (
 
 // round is the state of one round on one parent.
 type round struct {
-	// hadOutage means that QuorumSilent arrived in the round. Some validators may have begun the next one by then.
-	hadOutage bool
-
 	number     uint64
 	epoch      *epochState
 	parent     *protocol.Block
@@ -42,31 +39,12 @@ type period struct {
 	// isMuted forbids priorities and committee votes, because some may have been signed already.
 	isMuted bool
 
-	// start is a lower bound until hasTimers.
-	start     time.Duration
-	hasTimers bool
-	timers    periodTimers
-	// roundTrip is the probed one that timers follow.
-	roundTrip time.Duration
-	// The timeout vote follows end by extension; see getExtension.
-	end, extension time.Duration
-	// quorumDelay is the longest wait for a quorum: from a local vote, or from partialTimeoutAt.
-	quorumDelay time.Duration
-	// partialTimeoutAt is when 1/3 of stake was first proven to have timed out, or 0.
-	partialTimeoutAt time.Duration
-	// minEstimate is what this period alone shows the estimate to need, because it used or lacked an extension.
-	minEstimate time.Duration
-	// isInterrupted means that the waits of the period include a partition or an outage, so they are no samples.
-	isInterrupted bool
-	// isCommitBlocked means that the stake that is neither absent nor timed out is no quorum, or that no committee quorum can form.
-	isCommitBlocked bool
-	// selectionResendAt and commitCheckAt are the timers of advanceExtension.
-	selectionResendAt, commitCheckAt time.Duration
+	periodTimer
 
 	resendAt time.Duration
 	// resendCount counts the resends since the last new vote.
-	resendCount int
-	route       collectorRoute
+	resendCount      int
+	route, tickRoute collectorRoute
 
 	proposer   proposerState
 	candidates []*candidate // best priority first
@@ -77,11 +55,10 @@ type period struct {
 	aggregators []protocol.ValidatorID
 	// firstVoteTime is when this validator first chose a block in a committee step, with or without seats, or 0.
 	firstVoteTime time.Duration
-	// splitAt is when the votes of the step before the last had the seats for a quorum over all blocks, or were complete, or 0.
-	splitAt time.Duration
 
 	prepare, commit, timeout           ownVote
 	prepares, commits, timeouts        votePool
+	ticks                              [lastTick]votePool
 	isAggregator, hasAnnouncedTimeouts bool
 }
 
@@ -158,7 +135,7 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 	r.period = &period{
 		RoundPeriod: RoundPeriod{Round: r.number},
 		isMuted:     c.overlap.startedRounds[parentHash] > 0,
-		start:       c.clock.computeRoundStart(parent.Header.NextRoundTime, c.parameters.GetRoundInterval(&parent.Header)),
+		periodTimer: newPeriodTimer(c.clock.computeRoundStart(parent.Header.NextRoundTime, c.parameters.GetRoundInterval(&parent.Header)), 0, r.epoch.rules),
 	}
 	c.buffer.needsReplay = true
 	return r
@@ -172,12 +149,6 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	c.clock.setHeadTimestamp(head.Header.Timestamp, !c.restart.isComplete || head.Header.Height < c.restart.fence.Round)
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
-		c.extension.addQuorumDelaySample(previous.period)
-		c.extension.resetReturnBackoff(&head.Certificate)
-		if c.extension.estimate < minSlowRoundTrip/2 {
-			// A later extension has another cause.
-			c.extension.slowQuorumRoundTrip, c.extension.fastQuorumSince = 0, 0
-		}
 		if commitPeriod := head.Certificate.CommitPeriod; commitPeriod > previous.period.Period {
 			c.countMissedPeriods(commitPeriod)
 		}
@@ -187,7 +158,6 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	}
 	c.enterRound(&head.Block, hash)
 	p := c.current.period
-	p.isInterrupted = p.isInterrupted || previous != nil && previous.hadOutage
 	if previous != nil && !previous.isApplying && !p.hasTimers {
 		// Catch-up probably has the next block too, so a proposal now would be wasted.
 		p.start = max(p.start, c.now+c.timing.getMessageDelay())
@@ -198,7 +168,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 		c.startPeriodTimer(p)
 		p.resendAt = max(p.resendAt, resendAt)
 	}
-	c.prober = prober{nextIndex: c.prober.nextIndex}
+	c.timing.dropExecutions(head.Header.Height)
 	c.cancelVoteCopies()
 	c.epochs = slices.DeleteFunc(c.epochs, func(epoch *epochState) bool { return epoch.number < c.parameters.GetEpoch(head.Header.Height) })
 	c.buffer.needsReplay = true
@@ -214,11 +184,18 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 // enterPeriod moves the current round to a later period.
 func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
 	r := c.current
-	c.extension.addQuorumDelaySample(r.period)
 	c.countMissedPeriods(number)
-	r.period = &period{RoundPeriod: RoundPeriod{r.number, number}, justification: justification, start: c.now}
+	r.period = &period{RoundPeriod: RoundPeriod{r.number, number}, justification: justification, periodTimer: newPeriodTimer(c.now, number, r.epoch.rules)}
 	r.releaseBlocks()
 	c.buffer.needsReplay = true
+}
+
+// countMissedPeriods is called when the others have reached nextPeriod of the current round. A validator that has missed
+// periods announces its return as a restarted one does.
+func (c *Core) countMissedPeriods(nextPeriod uint32) {
+	if c.mayTimeOut(c.current) && c.suspension.countMissedPeriods(c.now, c.current.period, nextPeriod) {
+		c.broadcastWithCopies(&StatusRequest{})
+	}
 }
 
 // startTimers fixes the timers of r's period once the seed is known, and reports whether it is.
@@ -231,28 +208,19 @@ func (c *Core) startTimers(r *round) bool {
 		p.hasTimers = true
 		p.start = max(p.start, c.now)
 		if p.Period > 0 && c.mayTimeOut(r) {
-			p.roundTrip = c.restartProbe(r.epoch)
+			// Clocks that disagree may be what made the previous period fail.
+			c.sendProbe(c.clock.prober.buildProbe(r.epoch, c.now))
 		}
-		p.timers = c.timing.computeTimers(p.Period, p.roundTrip)
+		p.timers = c.timing.computeTimers(p.Period)
 		c.startPeriodTimer(p)
 		c.clock.comparePeerClocks(r.epoch)
 	}
 	return p.hasTimers
 }
 
-// startPeriodTimer runs again when an overlapped round becomes current, because no commit vote was
-// possible before.
 func (c *Core) startPeriodTimer(p *period) {
-	p.end = max(p.getStepStart(protocol.MaxCommitteeStep)+2*p.timers.step, max(p.start+time.Second, c.now)+p.timers.validation)
-	p.extension = c.extension.computeExtension(p.Period, p.timers)
+	p.resetEnd(c.now)
 	p.resendAt = max(p.getStepStart(0)+p.timers.step, c.now)
-}
-
-// extendPeriod gives the stake vote that follows a quorum its full time.
-func (c *Core) extendPeriod(p *period) { c.setTimer(&p.end, p.timers.stakeVote) }
-
-func (p *period) getStepStart(step uint8) time.Duration {
-	return p.start + p.timers.priority + max(time.Duration(step)*p.timers.step-p.timers.stepAdvance, 0)
 }
 
 // hasReachedStep reports whether a quorum of step counts. One of step 0 always does: it cannot exist

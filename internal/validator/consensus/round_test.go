@@ -252,6 +252,7 @@ func TestTimeoutSharesOnlyAWriteWithItsPeriodAndLock(t *testing.T) {
 		f.defersSaves = true
 		f.selectProposal(f.buildProposal(initialWall), 0)
 		change(f)
+		f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), lastTick, 9))
 		f.wait(time.Minute)
 		expectSent[*consensus.TimeoutVote](f, false, "before any write")
 		f.handle(consensus.RecordSaved{})

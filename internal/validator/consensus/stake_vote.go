@@ -13,8 +13,6 @@ type ownVote struct {
 	isCast   bool
 	block    protocol.Hash
 	lockRank uint32
-	// castAt is 0 for a vote from before the restart.
-	castAt time.Duration
 	// message is nil until the vote is durable.
 	message Message
 }
@@ -34,12 +32,12 @@ func (c *Core) advanceStakeVotes() {
 		if !p.commit.isCast && !p.timeout.isCast {
 			p.commit.block = r.lock.Block
 			c.castVote(&p.commit)
-			c.extendPeriod(p)
+			p.awaitStakeQuorum(c.now)
 		}
 	} else if !p.prepare.isCast && p.hasTimers {
 		c.advancePrepare(r)
 	}
-	if p.timeout.isCast || p.hasTimers && c.pollTimer(p.end+c.getExtension(p)) {
+	if p.timeout.isCast || p.hasTimers && c.pollTimer(p.delayUntilTick(p.end+c.suspension.getExtension(c.now, p.Period), lastTick)) {
 		c.castTimeout()
 	}
 }
@@ -56,13 +54,10 @@ func (c *Core) advancePrepare(r *round) {
 	if !slices.Contains(r.retained, block) {
 		block.committee = quorum
 	}
-	if r == c.current {
-		c.recordSelectionDelay(quorum.Quorum.Step)
-	}
 	r.retainBlock(block)
 	r.period.prepare.block = block.hash
 	c.castVote(&r.period.prepare)
-	c.extendPeriod(r.period)
+	r.period.awaitStakeQuorum(c.now)
 }
 
 // castTimeout casts the period's timeout, and casts it again when the lock has risen. Honest validators thus
@@ -75,7 +70,7 @@ func (c *Core) castTimeout() {
 		p.timeout.lockRank, p.timeout.message = r.lock.GetRank(), nil
 		if c.recorder.isSavingState(p.RoundPeriod, p.timeout.lockRank) {
 			// The fence stands in for the timeout itself, so a slow disk need not write twice.
-			p.timeout.isCast, p.timeout.castAt = true, c.now
+			p.timeout.isCast = true
 			c.recorder.savingVotes = append(c.recorder.savingVotes, &p.timeout)
 			return
 		}
@@ -85,7 +80,7 @@ func (c *Core) castTimeout() {
 
 // castVote queues vote for signing after the next record is durable.
 func (c *Core) castVote(vote *ownVote) {
-	vote.isCast, vote.castAt = true, c.now
+	vote.isCast = true
 	c.recorder.unsavedVotes = append(c.recorder.unsavedVotes, vote)
 	c.recorder.isDirty = true
 }
@@ -119,6 +114,7 @@ func (c *Core) signVote(vote *ownVote) {
 		return
 	}
 	p.resendCount = 0
+	p.awaitStakeQuorum(c.now) // The write may have been slow.
 	c.setTimer(&p.resendAt, c.timing.getResendInterval())
 	if len(targets) == 0 {
 		c.send(r.epoch, vote.message, p.route.takeTargets(r.epoch, p.RoundPeriod)...)

@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"maps"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/percentile"
 	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // journal/consensus-timers.md has the measurements behind these values.
@@ -18,8 +20,8 @@ const (
 	// Rounds of an interval below shortIntervalLimit spend more messages to save time. Longer ones keep their interval
 	// without that, and would only add load when they are late.
 	shortIntervalLimit = time.Second
-	// After period 0, the message delay is half the probed round trip, within these bounds.
-	minProbedDelay, maxProbedDelay = 200 * time.Millisecond, 10 * time.Second
+	// laterPeriodDelay is the message delay after period 0. Ticks lengthen a period on slower links.
+	laterPeriodDelay = 200 * time.Millisecond
 	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
 	copySpacing     = 15 * time.Millisecond
@@ -29,8 +31,8 @@ const (
 	roundSampleCount = 64
 	// minDelaySampleCount spans several rounds, because one disturbed round makes all of its priorities late.
 	minDelaySampleCount = 16
-	// saveSampleCount is small, because only the shortest sample counts: one stalled write lengthens no timer.
-	saveSampleCount = 2
+	// executionSampleCount is small and the median counts: two slow executions raise the timeout, and one does not.
+	executionSampleCount = 3
 )
 
 // timing derives every timer from measured arrival times.
@@ -40,11 +42,19 @@ type timing struct {
 	// priorityDelays are the arrival times of the best priorities, from the local start of their round.
 	priorityDelays percentile.Window[time.Duration]
 	contention     contention.Meter
-	// saveDurations are the times from a SaveRecord to its RecordSaved.
-	saveDurations percentile.Window[time.Duration]
+	// executionDurations are the times from a BuildBlock or a ValidateBlock to its answer.
+	executionDurations percentile.Window[time.Duration]
+	// executionStarts outlives periods, because an execution can be longer than one.
+	executionStarts map[execution]time.Duration
 }
 
-// periodTimers are set on entry to a period. Only shortenTimers changes them.
+// execution identifies a build by its round and period, and a validation by its round and block.
+type execution struct {
+	RoundPeriod
+	block protocol.Hash
+}
+
+// periodTimers are set on entry to a period.
 type periodTimers struct {
 	priority, step, stakeVote time.Duration
 	// stepAdvance is the time by which step 0 is shorter than step.
@@ -55,11 +65,34 @@ type periodTimers struct {
 
 func newTiming(interval time.Duration) timing {
 	return timing{
-		interval:       interval,
-		priorityDelays: percentile.NewWindow[time.Duration](roundSampleCount),
-		contention:     contention.NewMeter(),
-		saveDurations:  percentile.NewWindow[time.Duration](saveSampleCount),
+		interval:           interval,
+		priorityDelays:     percentile.NewWindow[time.Duration](roundSampleCount),
+		contention:         contention.NewMeter(),
+		executionDurations: percentile.NewWindow[time.Duration](executionSampleCount),
+		executionStarts:    make(map[execution]time.Duration),
 	}
+}
+
+func (t *timing) startExecution(key execution, now time.Duration) { t.executionStarts[key] = now }
+
+func (t *timing) finishExecution(key execution, now time.Duration) {
+	if start, isPending := t.executionStarts[key]; isPending {
+		t.executionDurations.Add(now - start)
+		delete(t.executionStarts, key)
+	}
+}
+
+// dropExecutions forgets the unanswered executions up to height.
+func (t *timing) dropExecutions(height uint64) {
+	maps.DeleteFunc(t.executionStarts, func(key execution, _ time.Duration) bool { return key.Round <= height })
+}
+
+// getExecutionTimeout returns the time for which ticks wait for a build or a validation.
+func (t *timing) getExecutionTimeout() time.Duration {
+	if t.executionDurations.Len() == 0 {
+		return 0
+	}
+	return min(3*t.executionDurations.Get(50), maxExtension)
 }
 
 // addPriorityDelay drops a delay that no timer could cover. It shows a pause or an outage, and not the network.
@@ -87,13 +120,12 @@ func (t *timing) estimateArrival(rangePercent time.Duration) time.Duration {
 }
 
 // computeTimers never lengthens a timer because of the period's number: faulty stake can make any number of
-// periods fail, and would then decide how long the recovery takes. Only an extension, which can be suspended,
-// follows a slow minority. roundTrip is that of the previous periods.
-func (t *timing) computeTimers(period uint32, roundTrip time.Duration) periodTimers {
+// periods fail, and would then decide how long the recovery takes.
+func (t *timing) computeTimers(period uint32) periodTimers {
 	delay := t.getMessageDelay()
 	if period > 0 {
 		// The arrival times of earlier rounds may be what made period 0 fail, and differ between validators.
-		delay = min(max(roundTrip/2, minProbedDelay), maxProbedDelay)
+		delay = laterPeriodDelay
 	}
 	priority, step := t.getPriorityTimeout(), max(delay*3/2+50*time.Millisecond, minStepTimeout)
 	if t.contention.IsContended() {
@@ -112,10 +144,6 @@ func (t *timing) computeTimers(period uint32, roundTrip time.Duration) periodTim
 		timers.priority = 2 * delay
 		// A restarted validator's fence can make two periods fail, and a recovery waits for both.
 		timers.stakeVote = 4 * step
-		if t.saveDurations.Len() > 0 {
-			// A stake vote leaves only once it is durable, here and at validators with slower disks.
-			timers.stakeVote += 4 * t.saveDurations.Get(0)
-		}
 	}
 	return timers
 }

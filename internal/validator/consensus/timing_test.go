@@ -11,34 +11,30 @@ func TestFirstPriorityTimeoutIsBelowTheMessageDelay(t *testing.T) {
 		measured.priorityDelays.Add(time.Duration(sample) * 4 * time.Millisecond)
 	}
 	// p10 is 20 ms and p60 is 120 ms, so the message delay is 230 ms.
-	if timers := measured.computeTimers(0, 0); timers.priority != 180*time.Millisecond || timers.step != 395*time.Millisecond || measured.getCopyCount() != 2 {
+	if timers := measured.computeTimers(0); timers.priority != 180*time.Millisecond || timers.step != 395*time.Millisecond || measured.getCopyCount() != 2 {
 		t.Errorf("timers are %+v with %d copies, expected a priority timeout of 180 ms, a step of 395 ms and 2 copies", timers, measured.getCopyCount())
 	}
 }
 
-func TestLaterTimersFollowTheRoundTripAndNotThePeriod(t *testing.T) {
+func TestLaterTimersDoNotFollowThePeriod(t *testing.T) {
 	measured := newTiming(2 * time.Second)
-	for roundTrip, expected := range map[time.Duration]periodTimers{
-		0:               {priority: 400 * time.Millisecond, step: 350 * time.Millisecond, stakeVote: 1400 * time.Millisecond, validation: 2 * time.Second},
-		2 * time.Second: {priority: 2 * time.Second, step: 1550 * time.Millisecond, stakeVote: 6200 * time.Millisecond, validation: 6200 * time.Millisecond},
-	} {
-		for _, period := range []uint32{1, 1000} {
-			if timers := measured.computeTimers(period, roundTrip); timers != expected {
-				t.Errorf("timers are %+v in period %d with a round trip of %v, expected %+v", timers, period, roundTrip, expected)
-			}
+	expected := periodTimers{priority: 400 * time.Millisecond, step: 350 * time.Millisecond, stakeVote: 1400 * time.Millisecond, validation: 2 * time.Second}
+	for _, period := range []uint32{1, 1000} {
+		if timers := measured.computeTimers(period); timers != expected {
+			t.Errorf("timers are %+v in period %d, expected %+v", timers, period, expected)
 		}
 	}
 }
 
 func TestTimeoutsGrowWhileTimersAreLate(t *testing.T) {
 	measured := newTiming(2 * time.Second)
-	normal := measured.computeTimers(0, 0)
+	normal := measured.computeTimers(0)
 	contended := periodTimers{priority: normal.priority * 3 / 2, step: 2 * normal.step, stakeVote: 2 * normal.stakeVote, validation: 2 * normal.validation}
 	for delay, expected := range map[time.Duration]periodTimers{time.Millisecond: normal, 10 * time.Millisecond: contended} {
 		for range 32 {
 			measured.contention.RecordDelay(delay)
 		}
-		if timers := measured.computeTimers(0, 0); timers != expected {
+		if timers := measured.computeTimers(0); timers != expected {
 			t.Errorf("timers are %+v when they run %s late, expected %+v", timers, delay, expected)
 		}
 	}

@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// A period lasts a number of quorum round trips, and not only a number of seconds. So it waits for a slow minority that a
+// quorum needs, and no estimate can outlast the slowness. See journal/tick-votes.md.
+const (
+	// The quorum of lastStepTick shows that the votes of the earlier committee steps have arrived. That of fetchTick leaves
+	// time to fetch their leading proposal.
+	lastStepTick, fetchTick = 1, 2
+	// The quorum of selectionTick shows that the last step's votes have arrived, and the next one that the prepare votes have.
+	selectionTick = 3
+	// lastTick follows the end of the local timer. Its quorum permits the timeout vote.
+	lastTick = 5
+)
+
+// Faulty stake can complete the ticks without a slow minority, so a period whose number is a power of two from firstLongPeriod
+// on, or a multiple of longPeriodSpacing, has an extension of longPeriodUnit times its number.
+const (
+	firstLongPeriod, longPeriodSpacing = 4, 128
+	longPeriodUnit                     = 500 * time.Millisecond
+	minExtension, maxExtension         = 4 * time.Second, time.Minute
+)
+
+// periodTimer decides when the steps of one period start, and when the period has failed.
+type periodTimer struct {
+	// start is a lower bound until hasTimers.
+	start     time.Duration
+	hasTimers bool
+	timers    periodTimers
+	// end is the earliest time of the timeout vote.
+	end time.Duration
+	// maxTickWait bounds the wait for a tick quorum beyond the timer that it follows.
+	maxTickWait time.Duration
+	tickQuorum  *TickQuorum
+	// tickVote is the latest local one.
+	tickVote     *TickVote
+	tickResendAt time.Duration
+}
+
+// newPeriodTimer returns the timer of a period that starts at start or later.
+func newPeriodTimer(start time.Duration, period uint32, rules *protocol.Rules) periodTimer {
+	if rules.ConsensusMessageFormat >= extendedFormat {
+		return periodTimer{start: start, maxTickWait: Never}
+	}
+	// Validators of the previous release send no ticks, so a tick quorum may be impossible.
+	return periodTimer{start: start, maxTickWait: min(time.Second<<min(period, 6)-time.Second, maxExtension)}
+}
+
+func (t *periodTimer) getStepStart(step uint8) time.Duration {
+	return t.start + t.timers.priority + max(time.Duration(step)*t.timers.step-t.timers.stepAdvance, 0)
+}
+
+// resetEnd runs when the timers are set, and again when an overlapping round becomes current, because no commit vote was
+// possible before.
+func (t *periodTimer) resetEnd(now time.Duration) {
+	t.end = max(t.getStepStart(protocol.MaxCommitteeStep)+2*t.timers.step, max(t.start+time.Second, now)+t.timers.validation)
+}
+
+// awaitStakeQuorum gives the quorum of a stake vote its full time from now.
+func (t *periodTimer) awaitStakeQuorum(now time.Duration) { t.end = now + t.timers.stakeVote }
+
+// delayUntilTick returns the time of an event that is due at moment, and also needs the quorum of tick.
+func (t *periodTimer) delayUntilTick(moment time.Duration, tick uint8) time.Duration {
+	if t.tickQuorum.getNumber() >= tick {
+		return moment
+	}
+	return moment + min(t.maxTickWait, Never-moment)
+}
+
+// getTickTime returns the earliest time of the vote for tick. isSelecting means that the period has no committee quorum,
+// and hasLastVote that the local validator has chosen a block in the last step.
+func (t *periodTimer) getTickTime(tick uint8, period uint32, isSelecting, hasLastVote bool) time.Duration {
+	switch {
+	case tick == lastTick || tick >= selectionTick && isSelecting && !hasLastVote:
+		return t.end
+	case period > 0:
+		return t.getStepStart(0)
+	case isSelecting:
+		return t.getStepStart(protocol.MaxCommitteeStep - 1)
+	}
+	return t.end - t.timers.stakeVote/2 // A timely round sends no tick.
+}
+
+func computeExtension(period uint32) time.Duration {
+	if period >= firstLongPeriod && (bits.OnesCount32(period) == 1 || period%longPeriodSpacing == 0) {
+		return min(max(time.Duration(period)*longPeriodUnit, minExtension), maxExtension)
+	}
+	return 0
+}

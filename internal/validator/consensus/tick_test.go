@@ -1,0 +1,166 @@
+package consensus_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const lastTick = 5
+
+// buildTickQuorum aggregates the votes of the validators from 1 to end-1.
+func (f *fixture) buildTickQuorum(roundPeriod consensus.RoundPeriod, number uint8, end int) *consensus.TickQuorum {
+	digest := f.config.Network.DigestTick(roundPeriod.Round, roundPeriod.Period, number)
+	return &consensus.TickQuorum{RoundPeriod: roundPeriod, Number: number, Quorum: f.signQuorum(digest, 1, end)}
+}
+
+func (f *fixture) buildTickVote(id int, number uint8) *consensus.TickVote {
+	vote := &consensus.TickVote{RoundPeriod: f.getRoundPeriod(), Number: number, Validator: protocol.ValidatorID(id)}
+	vote.Signature = f.keys[id].SignVote(vote.Digest(f.config.Network))
+	return vote
+}
+
+// newTickFixture returns a voting fixture whose peers complete no tick.
+func newTickFixture(t *testing.T) *fixture {
+	f := newVotingFixture(t, 9)
+	f.withholdsTicks = true
+	return f
+}
+
+func TestTimeoutVoteNeedsAValidQuorumOfTheLastTick(t *testing.T) {
+	f := newTickFixture(t)
+	roundPeriod := f.getRoundPeriod()
+	f.receive(1, f.buildTickQuorum(roundPeriod, lastTick-1, 9))
+	f.receive(2, f.buildTickQuorum(roundPeriod, lastTick, 7))
+	f.receive(3, f.buildTickQuorum(consensus.RoundPeriod{Round: roundPeriod.Round - 1}, lastTick, 9))
+	f.wait(10 * time.Minute)
+	expectSent[*consensus.TimeoutVote](f, false, "without a quorum of the period's last tick")
+	f.receive(1, f.buildTickQuorum(roundPeriod, lastTick, 9))
+	expectSent[*consensus.TimeoutVote](f, true, "on the quorum of the last tick")
+}
+
+func TestTicksOfPeersDoNotShortenTheTimer(t *testing.T) {
+	f := newTickFixture(t)
+	f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), lastTick, 9))
+	f.wait(time.Second)
+	expectSent[*consensus.TimeoutVote](f, false, "1 s into a period")
+}
+
+func TestTimelyRoundSendsNoTick(t *testing.T) {
+	f := newTickFixture(t)
+	proposal := f.buildProposal(initialWall)
+	f.selectProposal(proposal, 0)
+	f.wait(900 * time.Millisecond)
+	f.receive(1, f.buildLock(0, proposal.Priority.Block))
+	f.wait(900 * time.Millisecond)
+	expectSent[*consensus.TickVote](f, false, "while each quorum takes under 1 s")
+}
+
+func TestTickWaitsForAnOutstandingWrite(t *testing.T) {
+	f := newTickFixture(t)
+	f.defersSaves = true
+	f.selectProposal(f.buildProposal(initialWall), 0)
+	f.wait(time.Minute)
+	expectSent[*consensus.TickVote](f, false, "before the prepare vote is durable")
+	f.handle(consensus.RecordSaved{})
+	f.wait(2 * time.Second)
+	expectSent[*consensus.TickVote](f, true, "after the write")
+}
+
+func TestTickWaitsForAValidationAsLongAsEarlierOnesTook(t *testing.T) {
+	f := newTickFixture(t)
+	f.defersValidations = true
+	for range 2 {
+		proposal := f.buildProposal(f.readClocks().Wall)
+		f.selectProposal(proposal, 0)
+		f.wait(5 * time.Second)
+		f.handle(consensus.BlockValidated{Hash: proposal.Priority.Block})
+		f.applyBlock()
+	}
+	f.takeActions()
+	f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
+	f.wait(14 * time.Second)
+	expectSent[*consensus.TickVote](f, false, "14 s into a validation, after two of 5 s")
+	f.wait(2 * time.Second)
+	expectSent[*consensus.TickVote](f, true, "16 s into it")
+}
+
+func TestCollectorAggregatesOnlyValidTicks(t *testing.T) {
+	f := newTickFixture(t)
+	forged := f.buildTickVote(1, 2)
+	forged.Number = 1
+	f.receive(1, forged)
+	for _, number := range []uint8{0, lastTick + 1} {
+		f.receive(2, f.buildTickVote(2, number))
+	}
+	for id := 2; id < 8; id++ {
+		f.receive(id, f.buildTickVote(id, 1))
+		f.receive(id, f.buildTickVote(id, 1))
+	}
+	expectSent[*consensus.TickQuorum](f, false, "for 6 valid votes of 9")
+	f.receive(8, f.buildTickVote(8, 1))
+	expectSent[*consensus.TickQuorum](f, true, "for 7 valid votes of 9")
+}
+
+func TestResentTicksSpreadAQuorum(t *testing.T) {
+	f := newTickFixture(t)
+	ahead, behind := f.buildTickVote(1, 2), f.buildTickVote(2, 1)
+	ahead.IsResend, ahead.Previous, behind.IsResend = true, f.buildTickQuorum(f.getRoundPeriod(), 1, 9), true
+	f.receive(1, ahead)
+	f.receive(2, behind)
+	expectSent[*consensus.TickQuorum](f, true, "to a peer that resends a completed tick")
+	f.wait(10 * time.Second)
+	if votes := listSent[*consensus.TickVote](f); len(votes) < 2 || votes[0].Number != 2 || votes[1].Previous == nil {
+		t.Errorf("tick votes are %+v, expected one for tick 2, and a resend with the quorum of tick 1", votes)
+	}
+}
+
+func TestOutageEndsTheWaitForTicks(t *testing.T) {
+	f := newTickFixture(t)
+	f.wait(8 * time.Second)
+	f.handle(consensus.QuorumSilent{})
+	expectSent[*consensus.TimeoutVote](f, true, "8 s into a period with an outage")
+	f.applyBlock()
+	f.takeActions()
+	f.wait(8 * time.Second)
+	expectSent[*consensus.TimeoutVote](f, false, "8 s into the next round")
+}
+
+// Validators of the previous release send no ticks.
+func TestPeriodsOfVersion4EndWithoutTicks(t *testing.T) {
+	f := newFixture(t, 9)
+	f.config.GetVersion, f.withholdsTicks = func(uint64) protocol.Version { return protocol.Version4 }, true
+	f.restart()
+	f.applyBlock()
+	f.applyBlock()
+	for period, tickWait := range []time.Duration{0, time.Second, 3 * time.Second, 7 * time.Second} {
+		f.takeActions()
+		f.wait(tickWait + 2*time.Second)
+		expectSent[*consensus.TimeoutVote](f, false, "before the end of the wait for ticks")
+		f.wait(2500 * time.Millisecond)
+		expectSent[*consensus.TimeoutVote](f, true, fmt.Sprint("after the wait for ticks in period ", period))
+		f.receive(1, f.buildTimeoutQuorum(uint32(period), nil))
+	}
+}
+
+func TestReturnSuspendsLongPeriodsForItsShareOfTheTime(t *testing.T) {
+	const returnInterval = 9 * 15 * time.Second // for 1/9 of stake
+	f := newVotingFixture(t, 9)
+	for index, test := range []struct {
+		delay       time.Duration
+		isSuspended bool
+	}{{20 * time.Second, true}, {returnInterval / 2, false}, {returnInterval / 2, true}} {
+		longPeriod := uint32(128 * (index + 1))
+		f.receive(1, f.buildTimeoutQuorum(longPeriod-2, nil))
+		f.wait(test.delay)
+		f.receive(1, f.buildTimeoutQuorum(longPeriod-1, nil))
+		f.takeActions()
+		f.wait(8 * time.Second)
+		expectSent[*consensus.TimeoutVote](f, false, "8 s into a long period")
+		f.receive(1, &consensus.StatusRequest{})
+		expectSent[*consensus.TimeoutVote](f, test.isSuspended, "after a return")
+	}
+}
