@@ -120,7 +120,10 @@ func (c *Core) isLastVoteDue(r *round, choice *candidate) bool {
 	p := r.period
 	// The other proposers' executions take about as long as the one that delayed the first vote.
 	delay := min(max(p.firstVoteTime-p.start, 2*p.timers.step), p.timers.validation/2)
-	if slices.ContainsFunc(p.candidates[:slices.Index(p.candidates, choice)], func(better *candidate) bool { return better.block.validity == validityPending }) {
+	mayGainVotes := func(better *candidate) bool {
+		return better.block.validity != validityUnknown && !c.isCandidateRejected(r, better)
+	}
+	if slices.ContainsFunc(p.candidates[:slices.Index(p.candidates, choice)], mayGainVotes) {
 		delay = p.timers.validation * 3 / 4
 	}
 	var tick uint8 = lastStepTick
@@ -130,22 +133,22 @@ func (c *Core) isLastVoteDue(r *round, choice *candidate) bool {
 	return c.pollTimer(p.delayUntilTick(p.firstVoteTime+delay+c.suspension.getExtension(c.now, p.Period)/2, tick))
 }
 
-// findLeadingCandidate returns the acceptable proposal with the most seats in one of the steps before the last, or nil.
-// The last step prefers it, because the others may be unable to get the batches of a slow validator's better proposal.
+// findLeadingCandidate returns the acceptable proposal that came nearest to the threshold before the last step, or else the best
+// one, or nil. The last step prefers it, because the others may be unable to get the batches of a slow validator's better proposal.
 func (c *Core) findLeadingCandidate(r *round) (leader *candidate) {
 	p := r.period
-	var leaderSeats uint32
+	var leaderPercent uint32
 	for _, candidate := range p.candidates {
-		var seats uint32
+		var percent uint32
 		for step := range protocol.MaxCommitteeStep {
 			for _, t := range p.steps[step].tallies {
 				if t.block == candidate.block.hash {
-					seats = max(seats, t.seats)
+					percent = max(percent, 100*t.seats/c.getCommitteeThreshold(r, p.Period, uint8(step)))
 				}
 			}
 		}
-		if (leader == nil || seats > leaderSeats) && !c.isCandidateRejected(r, candidate) && r.isJustified(candidate.block) {
-			leader, leaderSeats = candidate, seats
+		if (leader == nil || percent > leaderPercent) && !c.isCandidateRejected(r, candidate) && r.isJustified(candidate.block) {
+			leader, leaderPercent = candidate, percent
 		}
 	}
 	return leader
