@@ -32,7 +32,8 @@ func (c *Core) advanceTicks() {
 func (c *Core) isTickDue(r *round, number uint8) bool {
 	p := r.period
 	if p.timeout.isCast {
-		return true
+		// After a restart of many validators, their timeout quorum ends the period before this.
+		return c.pollTimer(p.start + 2*laterPeriodDelay)
 	}
 	isSelecting := !r.hasCurrentLock() && c.findQuorum(r) == nil
 	if !p.hasTimers || !c.pollTimer(p.getTickTime(number, p.Period, isSelecting, p.steps[protocol.MaxCommitteeStep].hasDrawn)) || c.recorder.isSaving || c.recorder.isDirty {
