@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"testing"
 	"time"
 
 	labscenario "github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestSlowHostsDelayEveryPhase(t *testing.T) {
@@ -23,6 +25,30 @@ func TestSlowHostsDelayEveryPhase(t *testing.T) {
 	slowSpread, slowRound := measure(700 * time.Microsecond)
 	if fastSpread == 0 || slowSpread <= fastSpread || slowRound <= fastRound*5/4 {
 		t.Errorf("ten spreads and rounds take %s and %s on fast hosts, expected more than that on slow ones, where they take %s and %s", fastSpread, fastRound, slowSpread, slowRound)
+	}
+}
+
+// The hosts cannot carry rounds of 250 ms. Version 4 overlaps less, so it shows the wait without a queue of rounds.
+func TestRoundsDoNotQueueOnSaturatedLinks(t *testing.T) {
+	t.Parallel()
+	measureWait := func(version protocol.Version, packetTime time.Duration) (wait time.Duration) {
+		scenario := NewScenario(1, 32, WANLinks)
+		scenario.Hosts = &Hosts{Count: 4, PacketTime: packetTime, ShardsPerSecond: 100, NeededShardPercent: 89}
+		scenario.Parameters.RoundIntervalMillis, scenario.Parameters.EpochRounds, scenario.Costs.Execution = 250, 120, 4*millisecond
+		scenario.IsEncoded, scenario.HealthyRounds = true, 60
+		if version != protocol.GetLatestVersion() {
+			scenario.InitialVersion, scenario.ActivationEpoch = version, 1000
+		}
+		blocks := runScenario(t, scenario).Blocks[30:58]
+		for _, block := range blocks {
+			wait += block.AppliedAt[len(block.AppliedAt)/2] - block.BuiltAt
+		}
+		return wait / time.Duration(len(blocks))
+	}
+	for _, packetTime := range []time.Duration{200 * time.Microsecond, 300 * time.Microsecond, 400 * time.Microsecond} {
+		wait, reference := measureWait(protocol.GetLatestVersion(), packetTime), measureWait(protocol.Version4, packetTime)
+		t.Logf("at %v a block takes %v, and %v under version 4", packetTime, wait, reference)
+		expectAtMost(t, fmt.Sprint("the mean time from a build to its application at ", packetTime), wait, reference*5/4)
 	}
 }
 

@@ -271,24 +271,24 @@ type delayedCopy struct {
 	action Action
 }
 
-// scheduleCopies spaces the copies out, because the transport would coalesce simultaneous ones.
-func (c *Core) scheduleCopies(action Action) {
-	for index := 1; index < c.timing.getCopyCount(); index++ {
-		c.copies = append(c.copies, delayedCopy{c.now + time.Duration(index)*copySpacing, action})
-		c.deadline = min(c.deadline, c.now+copySpacing)
-	}
+// scheduleCopy delays the copy, because the transport would coalesce simultaneous ones.
+func (c *Core) scheduleCopy(action Action) {
+	c.copies = append(c.copies, delayedCopy{c.now + copySpacing, action})
+	c.scheduleTick(c.now + copySpacing)
 }
 
 func (c *Core) broadcastWithCopies(message Message) {
 	c.emit(Broadcast{message})
-	c.scheduleCopies(Broadcast{message})
+	if c.timing.copiesVotes() {
+		c.scheduleCopy(Broadcast{message})
+	}
 }
 
 // sendToAggregators sends a stake vote. A quorum waits for the slowest of two thirds of the votes, so
 // copies shorten it more than any other hop.
 func (c *Core) sendToAggregators(epoch *epochState, vote Message, aggregators ...protocol.ValidatorID) {
-	if peers := slices.DeleteFunc(slices.Clone(aggregators), epoch.isSelf); len(peers) > 0 {
-		c.scheduleCopies(Send{To: peers, Message: vote})
+	if peers := slices.DeleteFunc(slices.Clone(aggregators), epoch.isSelf); len(peers) > 0 && c.timing.copiesVotes() {
+		c.scheduleCopy(Send{To: peers, Message: vote})
 	}
 	c.send(epoch, vote, aggregators...)
 }

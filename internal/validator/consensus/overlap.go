@@ -92,7 +92,7 @@ func (c *Core) findLikelyBlock(r *round) *blockState {
 	}
 	p := r.period
 	hasFailed := p.Period > 0 || p.timeout.isCast && c.mayVote(r)
-	if !r.isPipelined || hasFailed || c.timing.contention.IsContended() {
+	if !r.isPipelined || hasFailed || c.timing.isSaturated() {
 		return nil
 	}
 	for _, quorum := range p.quorums {

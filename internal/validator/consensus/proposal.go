@@ -142,10 +142,12 @@ func (c *Core) propose(r *round, block *blockState) {
 	}
 	c.emit(Broadcast{message})
 	// A proposal includes its priority, so it is the better copy unless it needs several datagrams.
-	if proposal := c.broadcastOwnBody(r); len(EncodeMessage(proposal)) <= maxCopiedProposalBytes {
-		c.scheduleCopies(Broadcast{proposal})
-	} else {
-		c.scheduleCopies(Broadcast{message})
+	switch proposal := c.broadcastOwnBody(r); {
+	case !c.timing.isDelayLong():
+	case len(EncodeMessage(proposal)) <= maxCopiedProposalBytes:
+		c.scheduleCopy(Broadcast{proposal})
+	default:
+		c.scheduleCopy(Broadcast{message})
 	}
 }
 
@@ -255,10 +257,17 @@ func (c *Core) handleProposal(e MessageReceived, m *Proposal) {
 		}
 	}
 	r := c.routeSelection(e, &m.Priority)
-	if r == nil || !c.acceptPriority(r, e.From, &m.Priority) {
+	if r == nil {
 		return
 	}
-	if c.handleBody(e.From, &m.Body) && !c.buffer.isReplaying && m.Body.Lock == nil {
+	candidateCount := len(r.period.candidates)
+	if !c.acceptPriority(r, e.From, &m.Priority) || !c.handleBody(e.From, &m.Body) {
+		return
+	}
+	if r.isPipelined && !m.Priority.IsRunnerUp && e.Size <= maxCopiedProposalBytes {
+		c.timing.addProposalOrder(len(r.period.candidates) > candidateCount)
+	}
+	if !c.buffer.isReplaying && m.Body.Lock == nil {
 		block := r.findBlock(m.Priority.Block)
 		if block != nil && block.body == &m.Body.Block && header.Period < firstEmptyPeriod {
 			block.arrivalTime = new(c.now)

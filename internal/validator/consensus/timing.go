@@ -24,7 +24,11 @@ const (
 	laterPeriodDelay = 200 * time.Millisecond
 	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
 	jitterThreshold = 180 * time.Millisecond
-	copySpacing     = 15 * time.Millisecond
+	// maxPathDelay is the longest message delay that distance explains.
+	maxPathDelay = 400 * time.Millisecond
+	// minOvertakePercent of proposals overtake their priority if the delay is jitter. Independent delays give nearly 50.
+	minOvertakePercent = 10
+	copySpacing        = 15 * time.Millisecond
 )
 
 const (
@@ -41,7 +45,9 @@ type timing struct {
 	interval time.Duration
 	// priorityDelays are the arrival times of the best priorities, from the local start of their round.
 	priorityDelays percentile.Window[time.Duration]
-	contention     contention.Meter
+	// overtakes has 1 for each recent proposal that arrived before its priority, and 0 for the others.
+	overtakes  percentile.Window[int64]
+	contention contention.Meter
 	// executionDurations are the times from a BuildBlock or a ValidateBlock to its answer.
 	executionDurations percentile.Window[time.Duration]
 	// executionStarts outlives periods, because an execution can be longer than one.
@@ -68,6 +74,7 @@ func newTiming(interval time.Duration) timing {
 		interval:           interval,
 		priorityDelays:     percentile.NewWindow[time.Duration](roundSampleCount),
 		contention:         contention.NewMeter(),
+		overtakes:          percentile.NewWindow[int64](roundSampleCount),
 		executionDurations: percentile.NewWindow[time.Duration](executionSampleCount),
 		executionStarts:    make(map[execution]time.Duration),
 	}
@@ -153,11 +160,27 @@ func (t *timing) getResendInterval() time.Duration {
 	return min(3*t.getMessageDelay()+100*time.Millisecond, maxResendInterval)
 }
 
-// getCopyCount returns the number of copies of a priority, a committee vote, a prepare or a commit. The
-// first of several independently delayed copies arrives sooner than one.
-func (t *timing) getCopyCount() int {
-	if t.getMessageDelay() > jitterThreshold {
-		return 2
+// isDelayLong reports whether a message can be worth two copies. The first of several independently delayed copies arrives sooner than one.
+func (t *timing) isDelayLong() bool { return t.getMessageDelay() > jitterThreshold }
+
+// addProposalOrder notes whether a proposal arrived before the priority that preceded it.
+func (t *timing) addProposalOrder(hasOvertaken bool) {
+	if hasOvertaken {
+		t.overtakes.Add(1)
+	} else {
+		t.overtakes.Add(0)
 	}
-	return 1
 }
+
+// isQueueing reports whether messages of short rounds arrive late and in order, as behind a queue. More messages then only lengthen it.
+func (t *timing) isQueueing() bool {
+	return t.interval < shortIntervalLimit && t.isDelayLong() && t.overtakes.Len() >= minDelaySampleCount && t.overtakes.Get(100-minOvertakePercent) == 0
+}
+
+// isSaturated reports whether another round in flight would only wait for the CPU or the links.
+func (t *timing) isSaturated() bool {
+	return t.contention.IsContended() || t.isQueueing() && t.getMessageDelay() > maxPathDelay
+}
+
+// copiesVotes reports whether committee, prepare and commit votes are sent twice.
+func (t *timing) copiesVotes() bool { return t.isDelayLong() && !t.isQueueing() }

@@ -11,8 +11,8 @@ func TestFirstPriorityTimeoutIsBelowTheMessageDelay(t *testing.T) {
 		measured.priorityDelays.Add(time.Duration(sample) * 4 * time.Millisecond)
 	}
 	// p10 is 20 ms and p60 is 120 ms, so the message delay is 230 ms.
-	if timers := measured.computeTimers(0); timers.priority != 180*time.Millisecond || timers.step != 395*time.Millisecond || measured.getCopyCount() != 2 {
-		t.Errorf("timers are %+v with %d copies, expected a priority timeout of 180 ms, a step of 395 ms and 2 copies", timers, measured.getCopyCount())
+	if timers := measured.computeTimers(0); timers.priority != 180*time.Millisecond || timers.step != 395*time.Millisecond || !measured.copiesVotes() {
+		t.Errorf("timers are %+v and copiesVotes is %t, expected a priority timeout of 180 ms, a step of 395 ms and copies", timers, measured.copiesVotes())
 	}
 }
 
