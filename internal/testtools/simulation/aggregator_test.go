@@ -41,7 +41,19 @@ func listRecipients(log string, start, limit time.Duration) (recipients []string
 // The targets stop just after the committee vote that reveals an aggregator, and stay down.
 func TestLatencyReturnsToBaselineWhileAggregatorsAreDown(t *testing.T) {
 	t.Parallel()
-	scenario := NewScenario(1, 40, WANLinks)
+	for seed := uint64(1); seed <= 4; seed++ {
+		checkLatencyWhileAggregatorsAreDown(t, seed)
+	}
+}
+
+// selectFirstStepBlocks omits the rounds that lacked committee seats. A fifth of stake that is down causes that in
+// about 8% of rounds, whether or not it aggregates.
+func selectFirstStepBlocks(blocks []BlockReport) []BlockReport {
+	return slices.DeleteFunc(slices.Clone(blocks), func(block BlockReport) bool { return block.Block.Certificate.Committee.Step > 0 })
+}
+
+func checkLatencyWhileAggregatorsAreDown(t *testing.T, seed uint64) {
+	scenario := NewScenario(seed, 40, WANLinks)
 	scenario.HealAt, scenario.HealthyRounds = time.Minute, 1
 	selectBlocks := func(result Result) []BlockReport {
 		return slices.DeleteFunc(listBlocksAfter(result, steadyTime), func(block BlockReport) bool { return block.BuiltAt > scenario.HealAt-5*time.Second })
@@ -58,8 +70,11 @@ func TestLatencyReturnsToBaselineWhileAggregatorsAreDown(t *testing.T) {
 	if !slices.ContainsFunc(targets, func(id protocol.ValidatorID) bool { return slices.Contains(aggregators, fmt.Sprint(id)) }) {
 		t.Fatalf("the stopped validators %v include none of the aggregators %v", targets, aggregators)
 	}
-	p99, baselineP99 := computeLatencyP99(blocks, len(targets), scenario.HealAt), computeLatencyP99(baseline, 0, scenario.HealAt)
+	p99, baselineP99 := computeLatencyP99(selectFirstStepBlocks(blocks), len(targets), scenario.HealAt), computeLatencyP99(selectFirstStepBlocks(baseline), 0, scenario.HealAt)
 	expectAtMost(t, "p99 while the aggregators are down", p99, baselineP99*5/4)
 	expectInterval(t, blocks, 2*time.Second)
+	if count := countExtraPeriods(blocks); count > 0 {
+		t.Errorf("seed %d: %d rounds needed a second period, expected none", seed, count)
+	}
 	t.Logf("p99 is %v, and %v without the fault", p99, baselineP99)
 }
