@@ -139,7 +139,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 		c.handleBlockValidated(e)
 	case QuorumSilent:
 		// The outage has probably lost the proposals, and its end should not wait for ticks.
-		c.suspension.backoff = 0
+		c.current.period.maxTickWait = 0
 	case BlockApplied:
 		if e.Block.Header.Height == c.current.number {
 			c.setHead(e.Block)
@@ -221,6 +221,7 @@ func (c *Core) advance() {
 	c.advanceDecision()
 	c.advanceOverlap()
 	c.advanceResend()
+	c.advanceTicks()
 	c.advanceCatchUp()
 	c.advanceCopies()
 	c.saveRecord()

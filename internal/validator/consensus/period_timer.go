@@ -67,7 +67,7 @@ func (t *periodTimer) awaitStakeQuorum(now time.Duration) { t.end = now + t.time
 
 // delayUntilTick returns the time of an event that is due at moment, and also needs the quorum of tick.
 func (t *periodTimer) delayUntilTick(moment time.Duration, tick uint8) time.Duration {
-	if tick > 0 {
+	if t.tickQuorum.getNumber() >= tick {
 		return moment
 	}
 	return moment + min(t.maxTickWait, Never-moment)

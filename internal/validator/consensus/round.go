@@ -149,9 +149,6 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	c.clock.setHeadTimestamp(head.Header.Timestamp, !c.restart.isComplete || head.Header.Height < c.restart.fence.Round)
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
-		if head.Certificate.CommitPeriod == 0 {
-			c.suspension.backoff = c.suspension.backoff * 3 / 4
-		}
 		if commitPeriod := head.Certificate.CommitPeriod; commitPeriod > previous.period.Period {
 			c.countMissedPeriods(commitPeriod)
 		}
@@ -187,9 +184,6 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 // enterPeriod moves the current round to a later period.
 func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
 	r := c.current
-	if c.hasReached(c.suspension.end) {
-		c.suspension.backoff = min(max(2*c.suspension.backoff, time.Second), maxExtension)
-	}
 	c.countMissedPeriods(number)
 	r.period = &period{RoundPeriod: RoundPeriod{r.number, number}, justification: justification, periodTimer: newPeriodTimer(c.now, number, r.epoch.rules)}
 	r.releaseBlocks()

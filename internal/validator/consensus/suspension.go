@@ -17,8 +17,6 @@ const (
 // fail until then, and would otherwise decide how long the recovery takes.
 type suspension struct {
 	end time.Duration
-	// backoff doubles in each failed period, and falls by a quarter in each round whose period 0 succeeds.
-	backoff time.Duration
 	// nextReturnTimes has the time before which a validator's return does not count.
 	nextReturnTimes    map[protocol.ValidatorID]time.Duration
 	missedPeriodCount  uint32
@@ -30,10 +28,10 @@ func (s *suspension) getExtension(now time.Duration, period uint32) time.Duratio
 	if now < s.end {
 		return 0
 	}
-	return s.backoff
+	return computeExtension(period)
 }
 
-func (s *suspension) begin(now time.Duration) { s.end, s.backoff = now+suspensionDuration, 0 }
+func (s *suspension) begin(now time.Duration) { s.end = now + suspensionDuration }
 
 // addReturn notes the return of peer in period. A validator can suspend long periods for its stake's share of the time.
 func (s *suspension) addReturn(now time.Duration, period uint32, epoch *epochState, peer protocol.ValidatorID) {
@@ -41,8 +39,8 @@ func (s *suspension) addReturn(now time.Duration, period uint32, epoch *epochSta
 	if stake == 0 || now < s.nextReturnTimes[peer] {
 		return
 	}
-	defer s.begin(now)
-	if s.backoff > 0 || period >= firstLongPeriod {
+	s.begin(now)
+	if period >= firstLongPeriod {
 		const maxIntervalFactor = 1 << 16 // prevents an overflow
 		s.nextReturnTimes[peer] = now + suspensionDuration*time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))
 	}
