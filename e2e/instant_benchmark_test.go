@@ -118,7 +118,9 @@ func measureInstantPayments(b *testing.B, payeePath string) {
 		connection.postRequest("/v1/iso20022", body, func(response []byte, err error) {
 			defer requests.Done()
 			if _, expected := decideInstantPayment(number); !bytes.Contains(response, []byte(expected)) {
-				reportFailure.Do(func() { b.Errorf("payment %d has the response %s and the error %v, expected %s", number, response, err, expected) })
+				reportFailure.Do(func() {
+					b.Errorf("payment %d has the response %s and the error %v, expected %s", number, response, err, expected)
+				})
 			}
 			onResponse()
 		})

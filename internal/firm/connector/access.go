@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 
@@ -88,6 +89,8 @@ func (t *token) checkInstruction(in *instruction) *client.Problem {
 	switch {
 	case transfer.Kind.IsAnswer(): // It spends none of the firm's money.
 		return t.checkReservation(rightAnswer, transfer)
+	case transfer.Kind == protocol.TransferCancellation:
+		return cmp.Or(t.checkRight(rightPay), t.checkAccount(transfer.Debit))
 	case in.original != nil:
 		needed = rightReturn
 	case transfer.Kind.NeedsAgent():

@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
 )
 
 const (
@@ -44,7 +45,9 @@ type call struct {
 	parameterErr error
 	// resubmission is the parameter of that name, or 0.
 	resubmission int
-	memory       allocation
+	// queueTerms has the parameters queue_until and priority.
+	queueTerms queues.Terms
+	memory     allocation
 	// baseBytes is the part of memory that the request takes without its body.
 	baseBytes int
 }
@@ -96,6 +99,7 @@ func (c *call) parseWait(defaultValue time.Duration) time.Duration {
 // readSubmission returns the XML body and the wait of a request that pays.
 func (c *call) readSubmission() (body []byte, wait time.Duration, err error) {
 	c.resubmission = int(c.parseUint("resubmission", 0, 1, maxResubmissions))
+	c.parseQueueTerms()
 	if body, wait, err = c.readBodyAndWait(client.MaxRequestBytes); err == nil {
 		err = c.memory.resize(c.baseBytes + xmlExpansion*len(body))
 	}

@@ -134,7 +134,7 @@ type fingerprint = [sha256.Size]byte
 // computeFingerprint omits the accounts of a message, so that a retry is recognized after a change of the routing table.
 // It omits the reason of a void.
 func computeFingerprint(transfer protocol.Transfer, payload *content) fingerprint {
-	if transfer.Kind.IsAnswer() {
+	if transfer.Kind.IsSignedEnding() {
 		payload = new(content)
 	} else if payload.transaction != nil {
 		return payload.transaction.ComputeDigest()

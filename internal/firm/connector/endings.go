@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -57,7 +58,7 @@ func (p *payer) readEnding(ctx context.Context, start pending.Start) (*outcome, 
 
 // applyEnding replaces the record of a pending transfer that has ended.
 func (c *Connector) applyEnding(ctx context.Context, found *ledgerPayment) (err error) {
-	if !pending.IsOpenStatus(found.record.Status) {
+	if !found.record.Status.HasEnding() {
 		return nil
 	}
 	found.start = new(pending.GetStart(found.record))
@@ -88,7 +89,7 @@ func (c *Connector) readSealedTransfer(ctx context.Context, transfer *protocol.T
 
 // findOwnStart returns the pending transfer that the firm's payment with id has started, if result says so.
 func (p *payer) findOwnStart(id protocol.TransferID, result outcome) (_ pending.Start, isOpen bool) {
-	return pending.Start{Key: protocol.TransferKey{Firm: p.config.Client.Firm, ID: id}, Position: result.position}, pending.IsOpenStatus(result.status)
+	return pending.Start{Key: protocol.TransferKey{Firm: p.config.Client.Firm, ID: id}, Position: result.position, IsQueued: result.status == client.StatusQueued}, result.status.HasEnding()
 }
 
 // followOwnEnding is followEnding for the pending transfer that started, whose ID is id, may become.
@@ -97,7 +98,7 @@ func (p *payer) followOwnEnding(ctx context.Context, started *payment, id protoc
 }
 
 // followEnding returns a payment with the outcome of started, unless selectStart returns a pending transfer for that. It then gets
-// the outcome of that transfer's ending, unless ctx ends first.
+// the outcome of that transfer's ending, unless ctx ends first. A queued payment can wait for days, so only an ending that exists counts.
 func (p *payer) followEnding(ctx context.Context, started *payment, selectStart func(outcome) (pending.Start, bool)) *payment {
 	followed := &payment{done: make(chan struct{})}
 	finish := func(result outcome) {
@@ -106,21 +107,26 @@ func (p *payer) followEnding(ctx context.Context, started *payment, selectStart 
 		p.mutex.Unlock()
 		followed.wakeWaiters()
 	}
-	finishWithEnding := func(record *client.TransferRecord) {
+	finishAfterRead := func(read func(context.Context) (*outcome, error)) {
 		ctx, cancel := p.newReadContext(ctx, 1)
 		defer cancel()
-		if ended, err := p.convertEnding(ctx, record); err != nil {
+		if ended, err := read(ctx); err != nil {
 			finish(newFailure(client.CodeUnavailable, "read the ending: %v", err))
 		} else {
-			finish(*ended)
+			finish(*cmp.Or(ended, &started.outcome))
 		}
 	}
 	added := new(waiter)
 	added.respond.Store(new(func() {
-		if start, isOpen := selectStart(started.outcome); isOpen {
-			p.tracker.Watch(ctx, start, func(record *client.TransferRecord) { go finishWithEnding(record) })
-		} else {
+		switch start, isOpen := selectStart(started.outcome); {
+		case !isOpen:
 			finish(started.outcome)
+		case start.IsQueued:
+			go finishAfterRead(func(ctx context.Context) (*outcome, error) { return p.readEnding(ctx, start) })
+		default:
+			p.tracker.Watch(ctx, start, func(record *client.TransferRecord) {
+				go finishAfterRead(func(ctx context.Context) (*outcome, error) { return p.convertEnding(ctx, record) })
+			})
 		}
 	}))
 	if !p.addWaiter(started, added) {
@@ -132,13 +138,13 @@ func (p *payer) followEnding(ctx context.Context, started *payment, selectStart 
 	return followed
 }
 
-// auditEnding records the ending of the firm's pending transfer at position, once it has one.
-func (p *payer) auditEnding(key auditlog.Key, position protocol.Position) {
+// auditEnding records the ending of the firm's pending transfer that has the outcome started, once it has one.
+func (p *payer) auditEnding(key auditlog.Key, started outcome) {
 	if p.auditedStartCount.Add(1) > maxAuditedStarts {
 		p.auditedStartCount.Add(-1)
 		return
 	}
-	start := pending.Start{Key: protocol.TransferKey{Firm: p.config.Client.Firm, ID: key.TransferID}, Position: position}
+	start, _ := p.findOwnStart(key.TransferID, started)
 	// The tracker's lifetime bounds the watch, and a context without an end takes no memory.
 	p.tracker.Watch(context.Background(), start, func(record *client.TransferRecord) {
 		p.auditedStartCount.Add(-1)
@@ -152,7 +158,7 @@ func (p *payer) auditEnding(key auditlog.Key, position protocol.Position) {
 
 // waitForChange returns true once the status of found may have changed, and false if that is final, or at waitEnd.
 func (c *Connector) waitForChange(call *call, found *ledgerPayment, waitEnd time.Time) bool {
-	isOpen := pending.IsOpenStatus(found.record.Status)
+	isOpen := found.record.Status.HasEnding()
 	if !time.Now().Before(waitEnd) || !isOpen && found.record.Status != client.StatusPending {
 		return false
 	}

@@ -52,7 +52,7 @@ func FuzzMessage(f *testing.F) {
 				continue
 			}
 			// A deadline in the past needs the ledger.
-			if _, end, _ := transaction.GetPeriod(); end.Element != "" || offline.completeInstruction(t.Context(), &token{rights: bareSecretRights}, in, message, transaction) != nil {
+			if _, end, _ := transaction.GetPeriod(); end.Element != "" || offline.completeInstruction(t.Context(), &call{token: &token{rights: bareSecretRights}}, in, message, transaction) != nil {
 				continue
 			}
 			decoded, err := decodeContent(in.plaintext)

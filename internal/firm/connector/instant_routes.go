@@ -15,31 +15,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// reserveInstantPayment makes in a reservation if its payee answers instant payments, or returns why it cannot be signed now.
-func (c *Connector) reserveInstantPayment(ctx context.Context, in *instruction) (reason *iso20022.Reason) {
-	var roundInterval time.Duration
-	isAnswered, err := c.keyring.answersInstantPayments(ctx, in.transfer.Credit.Firm())
-	if isAnswered {
-		roundInterval, err = c.payer.readRoundInterval()
-	}
-	if err != nil {
-		return newOutageReason("read the payee's settings: %v", err)
-	} else if isAnswered {
-		// The reservation has the deadline, so it needs no transaction of its own.
-		in.transfer, reason = instant.Reserve(in.transfer, in.deadline, time.Now(), roundInterval)
-		in.deadline = 0
-	}
-	return reason
-}
-
-func newOutageReason(format string, arguments ...any) *iso20022.Reason {
-	reason := iso20022.NewTemporaryReason(iso20022.ReasonNarrative, format, arguments...)
-	reason.IsOutage = true
-	return reason
-}
-
 func (c *Connector) getInstantPayment(call *call) error {
-	query := pending.Query{Direction: client.DirectionIncoming, Limit: 1, IsSelected: func(transfer *protocol.Transfer) bool {
+	query := pending.Query{List: pending.ListIncomingReservations, Limit: 1, IsSelected: func(transfer *protocol.Transfer) bool {
 		return call.token.hasAccount(transfer.Credit) && instant.MayBeInstant(transfer, time.Now())
 	}}
 	open, page, err := c.readOpenTransfers(call, query, func(read *movement) bool { return read.document != nil })

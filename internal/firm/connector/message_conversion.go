@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/instant"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -93,7 +95,7 @@ func parseSettlementAmount(transaction *iso20022.Transaction) (currency protocol
 }
 
 // completeInstruction makes in the payment of a credit transfer or a return, or returns why it cannot.
-func (c *Connector) completeInstruction(ctx context.Context, caller *token, in *instruction, message *iso20022.Message, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
+func (c *Connector) completeInstruction(ctx context.Context, call *call, in *instruction, message *iso20022.Message, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
 	if reason = cmp.Or(transaction.Check(), checkIdentification(message, &transaction.References)); reason != nil {
 		return reason
 	}
@@ -110,12 +112,12 @@ func (c *Connector) completeInstruction(ctx context.Context, caller *token, in *
 		return reason
 	}
 	if transaction.Kind() == iso20022.KindReturn {
-		return c.identifyOriginal(ctx, caller, in, transaction)
+		return c.identifyOriginal(ctx, call.token, in, transaction)
 	}
-	if reason = c.resolveAccounts(in, transaction); reason != nil || !transaction.IsInstant() {
+	if reason = c.resolveAccounts(in, transaction); reason != nil {
 		return reason
 	}
-	return c.reserveInstantPayment(ctx, in)
+	return c.applyMessageTerms(ctx, in, transaction, call.queueTerms)
 }
 
 // applyPeriod sets the deadline of in, or returns why it cannot be signed now.
@@ -165,4 +167,35 @@ func (c *Connector) resolveAccounts(in *instruction, transaction *iso20022.Trans
 		return iso20022.NewTemporaryReason(iso20022.ReasonForbidden, "the sender and the receiver both have account %s", transfer.Debit)
 	}
 	return nil
+}
+
+// applyMessageTerms makes the plain payment of a credit transfer a reservation or queueable, or returns why it cannot be signed now.
+func (c *Connector) applyMessageTerms(ctx context.Context, in *instruction, transaction *iso20022.Transaction, terms queues.Terms) (reason *iso20022.Reason) {
+	var isAnswered bool
+	var err error
+	if transaction.IsInstant() {
+		if isAnswered, err = c.keyring.answersInstantPayments(ctx, in.transfer.Credit.Firm()); err != nil {
+			return newOutageReason("read whether the payee answers instant payments: %v", err)
+		}
+	}
+	if !isAnswered && terms.QueueUntil == 0 {
+		return nil
+	}
+	roundInterval, err := c.payer.readRoundInterval()
+	switch {
+	case err != nil:
+		return newOutageReason("%v", err)
+	case isAnswered:
+		in.transfer, reason = instant.Reserve(in.transfer, in.deadline, time.Now(), roundInterval)
+	default:
+		reason = terms.ApplyToMessage(&in.transfer, transaction, in.deadline, time.Now(), roundInterval)
+	}
+	in.deadline = 0 // The transfer has it, so the transaction's expiry need not.
+	return reason
+}
+
+func newOutageReason(format string, arguments ...any) *iso20022.Reason {
+	reason := iso20022.NewTemporaryReason(iso20022.ReasonNarrative, format, arguments...)
+	reason.IsOutage = true
+	return reason
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/instant"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -44,7 +45,10 @@ func convertReason(reason *iso20022.Reason) *outcome {
 
 func applyOutcome(status *iso20022.TransactionStatus, result outcome) {
 	status.Code, status.Reason, status.Position = iso20022.StatusRejected, nil, formatPosition(result.position)
-	if ended := result.ending; ended != nil {
+	if ended := result.ending; ended != nil && ended.record.Transfer.Kind.ConcernsQueue() {
+		status.Code, status.Reason = queues.DescribeEnding(ended.record)
+		return
+	} else if ended != nil {
 		status.Code, status.Reason = instant.DescribeEnding(ended.record, ended.voidReason, ended.isPartial)
 		return
 	}
@@ -53,6 +57,8 @@ func applyOutcome(status *iso20022.TransactionStatus, result outcome) {
 	case client.StatusSettled:
 		status.Code = iso20022.StatusSettled
 		return
+	case client.StatusQueued:
+		status.Code = iso20022.StatusInProcess
 	case client.StatusPending, client.StatusReserved:
 		status.Code = iso20022.StatusPending
 	case client.StatusRejected:
@@ -131,6 +137,9 @@ func (c *Connector) postMessage(call *call) error {
 	if problem := call.token.checkRight(anyPaymentRight); problem != nil && message.Kind != iso20022.KindStatusReport {
 		return problem
 	}
+	if call.queueTerms.QueueUntil != 0 && (!message.Kind.IsPayment() || message.Kind == iso20022.KindReturn) {
+		return newProblem(client.CodeInvalidRequest, "the message is a %s, but only a pacs.008 or a pacs.009 takes queue_until", message.Kind)
+	}
 	report, fault := iso20022.NewStatusReport(message), c.findMessageFault(message)
 	var statuses []iso20022.TransactionStatus
 	switch {
@@ -194,7 +203,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		case converted.isCopy:
 			reason = iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "the message is a copy, which pays nothing, and the ledger does not have its original")
 		default:
-			reason = c.completeInstruction(ctx, call.token, &submitted.instruction, message, transaction)
+			reason = c.completeInstruction(ctx, call, &submitted.instruction, message, transaction)
 		}
 		if reason != nil {
 			submitted.refusal = convertReason(reason)

@@ -30,6 +30,8 @@ const (
 	CodeGroupExpired client.Code = "group_expired"
 	// CodeDeadlinePassed reports a payment without a position whose deadline the ledger has passed.
 	CodeDeadlinePassed client.Code = "deadline_passed"
+	// CodeNotQueued reports the cancellation of a payment that has not joined a queue.
+	CodeNotQueued client.Code = "not_queued"
 	// CodeDailyLimitExceeded reports a request that its token's daily limit does not cover.
 	CodeDailyLimitExceeded client.Code = "daily_limit_exceeded"
 )

@@ -157,7 +157,7 @@ func (p *payer) chargeInstructions(caller *token, instructions []*instruction) (
 		records[index].Key = getAuditKey(caller.name, transfer.ID, in.fingerprint)
 		records[index].Payment = auditlog.Payment{
 			Kind: transfer.Kind, Debit: &transfer.Debit, Credit: &transfer.Credit, Currency: transfer.Currency, Amount: transfer.Amount, KnownHeight: height,
-			Reservation: transfer.Reservation,
+			Reservation: transfer.Reservation, QueuedPayment: transfer.QueuedPayment,
 		}
 	}
 	batch, limitErr := p.auditLog.Accept(records, caller.dailyLimits)
@@ -242,8 +242,8 @@ func (p *payer) finishPayment(finished *payment, result outcome) {
 	admitted, transfer := finished.admission, &finished.transfer
 	p.outcomes.WithLabelValues(string(result.status)).Inc()
 	auditKey := getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint)
-	if p.auditLog.Finish(auditKey, result.convertToAudit()); pending.IsOpenStatus(result.status) {
-		p.auditEnding(auditKey, result.position)
+	if p.auditLog.Finish(auditKey, result.convertToAudit()); result.status.HasEnding() {
+		p.auditEnding(auditKey, result)
 	}
 	p.mutex.Lock()
 	delete(p.open, transfer.ID)
@@ -317,7 +317,7 @@ func (p *payer) readFirstOutcome(ctx context.Context, id protocol.TransferID, ex
 	}
 	if record.Transfer != nil {
 		first, err := p.keyring.readContent(ctx, record.Transfer)
-		if err != nil && !record.Transfer.Kind.IsAnswer() {
+		if err != nil && !record.Transfer.Kind.IsSignedEnding() {
 			return newFailure(client.CodeUnavailable, "the key was used, but its content cannot be compared: %v", err), true
 		}
 		if computeFingerprint(*record.Transfer, first) == expected {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/reservations"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/money"
@@ -29,6 +30,12 @@ const (
 	MaxBatchPayments = 10_000
 )
 
+// The fields with which a payment may wait.
+type (
+	ReservationTerms = reservations.Terms
+	QueueTerms       = queues.Terms
+)
+
 // PaymentRequest is the body of POST /v1/payments.
 type PaymentRequest struct {
 	IdempotencyKey string              `json:"idempotency_key"`
@@ -39,7 +46,8 @@ type PaymentRequest struct {
 	Amount jsontext.Value `json:"amount"`
 	// ReturnOf makes the payment a return of that transfer of Credit's firm.
 	ReturnOf *protocol.TransferID `json:"return_of,omitzero"`
-	reservations.Terms
+	ReservationTerms
+	QueueTerms
 	iso20022.Details
 }
 
@@ -137,10 +145,10 @@ func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, er
 		in.transfer.Kind, in.transfer.ReturnOf = protocol.TransferReturn, request.ReturnOf
 		in.original = &original{key: protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *request.ReturnOf}, hasAccounts: true}
 	}
-	if err := request.Terms.Apply(&in.transfer); err != nil {
+	if err := cmp.Or(request.ReservationTerms.Apply(&in.transfer), request.QueueTerms.Apply(&in.transfer)); err != nil {
 		return nil, err
 	}
-	in.statedDeadline = protocol.Time(request.ReserveUntil)
+	in.statedDeadline = in.transfer.GetDeadline()
 	in.fingerprint = computeFingerprint(in.transfer, &content{details: request.Details})
 	return in, nil
 }
@@ -160,6 +168,16 @@ func (c *call) readJSON(value any, maxBytes int) (wait time.Duration, err error)
 	body, wait, err := c.readBodyAndWait(maxBytes)
 	if err != nil {
 		return 0, err
+	}
+	return wait, c.decodeBody(body, value)
+}
+
+// readOptionalJSON is readJSON for the small body of a request that ends a pending transfer. An empty one leaves value unchanged.
+func (c *call) readOptionalJSON(value any) (wait time.Duration, err error) {
+	const maxBodyBytes = 16 << 10 // a void's reason, with every character escaped
+	body, wait, err := c.readBodyAndWait(maxBodyBytes)
+	if err != nil || len(body) == 0 {
+		return wait, err
 	}
 	return wait, c.decodeBody(body, value)
 }

@@ -16,9 +16,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// maxAnswerBodyBytes holds a reason whose every character is escaped.
-const maxAnswerBodyBytes = 16 << 10
-
 // Reservation is an open reservation.
 type Reservation struct {
 	PayerFirm protocol.FirmID `json:"payer_firm"`
@@ -79,17 +76,19 @@ func (c *Connector) readRecords(ctx context.Context, call *call, records []*clie
 }
 
 func (c *Connector) listReservations(call *call) error {
-	query := pending.Query{Direction: client.Direction(cmp.Or(call.query.Get("direction"), string(client.DirectionIncoming))), Limit: call.parseLimit()}
-	switch query.Direction {
+	query := pending.Query{Limit: call.parseLimit()}
+	switch direction := client.Direction(cmp.Or(call.query.Get("direction"), string(client.DirectionIncoming))); direction {
 	case client.DirectionIncoming:
+		query.List = pending.ListIncomingReservations
 		query.IsSelected = func(transfer *protocol.Transfer) bool { return call.token.hasAccount(transfer.Credit) }
 	case client.DirectionOutgoing:
 		if problem := call.token.checkRight(rightRead); problem != nil {
 			return problem
 		}
+		query.List = pending.ListOutgoingReservations
 		query.IsSelected = func(transfer *protocol.Transfer) bool { return call.token.hasAccount(transfer.Debit) }
 	default:
-		call.failParameter("direction is %.16q, expected %s or %s", query.Direction, client.DirectionIncoming, client.DirectionOutgoing)
+		call.failParameter("direction is %.16q, expected %s or %s", direction, client.DirectionIncoming, client.DirectionOutgoing)
 	}
 	open, page, err := c.readOpenTransfers(call, query, func(*movement) bool { return true })
 	if err != nil {
@@ -194,10 +193,7 @@ func (c *Connector) voidReservation(call *call) error {
 
 // answerReservation decodes any body into request, from which convert then reads.
 func (c *Connector) answerReservation(call *call, request any, convert func(reservation *protocol.Transfer) (*reservations.Answer, error)) error {
-	body, wait, err := call.readBodyAndWait(maxAnswerBodyBytes)
-	if err == nil && len(body) > 0 {
-		err = call.decodeBody(body, request)
-	}
+	wait, err := call.readOptionalJSON(request)
 	if err != nil {
 		return err
 	}

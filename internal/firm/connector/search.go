@@ -105,6 +105,9 @@ func (c *Connector) readPayment(ctx context.Context, caller *token, candidates *
 	if err != nil {
 		return nil, err
 	}
+	if key.Firm != c.firm && transfer.Kind.ConcernsQueue() && found.record.Status != client.StatusSettled {
+		return nil, nil // The firm's own validator may show more than a payee may see.
+	}
 	found.isUnreadable = payload.isUnreadable
 	if found.description = describeTransfer(found.record.Transfer, payload); payload.transaction != nil {
 		transaction := payload.transaction
@@ -423,7 +426,7 @@ func (c *Connector) scanRejections(ctx context.Context, fromHeight, toHeight uin
 			if record.Position.Height > toHeight {
 				return true, nil
 			}
-			if transfer := record.Transfer; transfer != nil && !transfer.Kind.NeedsAgent() && !transfer.Kind.IsAnswer() && !IsMarker(transfer) {
+			if transfer := record.Transfer; transfer != nil && !transfer.Kind.NeedsAgent() && !transfer.Kind.IsSignedEnding() && !IsMarker(transfer) {
 				if isContinued, err := visit(&client.Movement{Position: record.Position, Amount: -transfer.Amount, Transfer: transfer}); !isContinued || err != nil {
 					return false, err
 				}

@@ -43,8 +43,8 @@ func (p *payer) commitAdmissions() {
 	for _, admitted := range admissions {
 		if err := p.auditLog.Sync(admitted.auditBatch); err != nil {
 			p.failPayments(admitted, admitted.payments, newUnsentFailure(client.CodeUnavailable, "%v", err))
-		} else if (len(admitted.payments) == 1 || admitted.payments[0].transfer.Kind.IsAnswer()) && admitted.blocker == (protocol.TransferID{}) {
-			// A request's answers draw on no funds, so they have no order.
+		} else if (len(admitted.payments) == 1 || admitted.payments[0].transfer.Kind.IsSignedEnding()) && admitted.blocker == (protocol.TransferID{}) {
+			// A request's endings draw on no funds, so they have no order.
 			for _, single := range admitted.payments {
 				if single.admission == admitted {
 					singles = append(singles, single)

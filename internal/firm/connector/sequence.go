@@ -64,10 +64,11 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 	// skippedAmount sums the payments that are pending for a cause of their own. The rest proceeds while the funds cover those too.
 	var skippedAmount client.Total
 	var skippedID protocol.TransferID
+	isQueueClear := make(map[protocol.Priority]bool)
 	for len(sequence) > 0 {
-		count := 1
+		count, knownHeight := 1, p.ledger.MinHeight()
 		if own := sequence[:countOwnPayments(admitted, sequence)]; len(own) > 0 {
-			round := p.planRound(admitted, sequence, len(own), skippedAmount)
+			round := p.planRound(admitted, sequence, len(own), skippedAmount, isQueueClear)
 			if count = round.Count; count == 0 && p.finishIfDecided(p.lifetime, own[0]) {
 				sequence = sequence[1:] // The balance already reflects it.
 				continue
@@ -83,6 +84,10 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 				return
 			} else if sent.outcome.status == client.StatusPending {
 				skippedAmount, skippedID = skippedAmount.Add(sent.transfer.Amount), sent.transfer.ID
+			} else if sent.outcome.status == client.StatusQueued {
+				clear(isQueueClear)
+			} else if sent.transfer.Kind == protocol.TransferQueueable && sent.outcome.status == client.StatusSettled && sent.outcome.position.Height > knownHeight {
+				isQueueClear[sent.transfer.Priority] = true
 			}
 		}
 		sequence = sequence[count:]
@@ -90,7 +95,7 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 }
 
 // planRound returns the longest round among the first maxCount payments of sequence. It is empty only if skippedAmount is not 0.
-func (p *payer) planRound(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total) ordering.Round {
+func (p *payer) planRound(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total, isQueueClear map[protocol.Priority]bool) ordering.Round {
 	transfers := make([]*protocol.Transfer, maxCount)
 	for index := range transfers {
 		transfers[index] = &sequence[index].transfer
@@ -99,7 +104,7 @@ func (p *payer) planRound(admitted *admission, sequence []*payment, maxCount int
 		var size transactionSize
 		return ordering.PlanOrderedRound(transfers, funds, func(index int) bool { return size.addPayment(sequence[index]) })
 	}
-	unknownFunds := ordering.Funds{Available: math.MaxInt64}
+	unknownFunds := ordering.Funds{Available: math.MaxInt64, IsQueueClear: isQueueClear}
 	if skippedAmount.Int().Sign() != 0 {
 		// No payment is rejected while an earlier one has no outcome.
 		unknownFunds.Uncommitted = p.readFunds(admitted, sequence, skippedAmount).Uncommitted
@@ -109,6 +114,7 @@ func (p *payer) planRound(admitted *admission, sequence []*payment, maxCount int
 		return round
 	}
 	funds := p.readFunds(admitted, sequence, skippedAmount)
+	funds.IsQueueClear = isQueueClear
 	ordered, funded := planOrdered(funds), ordering.PlanFundedRound(transfers, funds)
 	if funded.Count > ordered.Count {
 		return funded

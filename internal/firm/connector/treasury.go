@@ -163,7 +163,7 @@ func (c *Connector) readRejectedPage(call *call, query client.ListQuery) (_ *Rej
 	}
 	response, outage := &RejectedPage{Next: page.Next, HasMore: page.HasMore}, new(lookupOutage)
 	for index, record := range page.Transfers {
-		if record.Transfer == nil || IsMarker(record.Transfer) || record.Transfer.Kind.IsAnswer() || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
+		if record.Transfer == nil || IsMarker(record.Transfer) || record.Transfer.Kind.IsSignedEnding() || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
 			continue
 		}
 		rejected, err := c.readMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)

@@ -11,6 +11,12 @@ func (t *Transaction) IsInstant() bool {
 	return t.Kind() == KindCreditTransfer && instrument.getText("Cd") == "INST"
 }
 
+// IsUrgent reports whether the transaction's settlement priority is above normal.
+func (t *Transaction) IsUrgent() bool {
+	priority := t.element.getText("SttlmPrty")
+	return priority == "URGT" || priority == "HIGH"
+}
+
 // GetStatus returns what a transaction of a pacs.002 reports. Without its own status or reason, it has that of its group, unless it names
 // another message. The fields of reason may be empty.
 func (t *Transaction) GetStatus() (code, groupCode StatusCode, reason Reason) {

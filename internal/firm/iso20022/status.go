@@ -31,6 +31,7 @@ const (
 	ReasonMissingElement         ReasonCode = "CH21"
 	ReasonCreditorNotRegistered  ReasonCode = "CNOR"
 	ReasonDebtorNotRegistered    ReasonCode = "DNOR"
+	ReasonCancelled              ReasonCode = "DS02"
 	ReasonInvalidDate            ReasonCode = "DT01"
 	ReasonInvalidFormat          ReasonCode = "FF01"
 	ReasonNotSpecified           ReasonCode = "MS03"
@@ -78,10 +79,11 @@ type StatusCode string
 
 // Status codes.
 const (
-	StatusSettled  StatusCode = "ACSC"
-	StatusChanged  StatusCode = "ACWC"
-	StatusRejected StatusCode = "RJCT"
-	StatusPending  StatusCode = "PDNG"
+	StatusSettled   StatusCode = "ACSC"
+	StatusChanged   StatusCode = "ACWC"
+	StatusInProcess StatusCode = "ACSP"
+	StatusRejected  StatusCode = "RJCT"
+	StatusPending   StatusCode = "PDNG"
 )
 
 // TransactionStatus is the answer for one transaction.

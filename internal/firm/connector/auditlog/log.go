@@ -73,6 +73,8 @@ type Payment struct {
 	Amount   protocol.Amount       `json:"amount_minor,omitzero"`
 	// Reservation is the payer's ID of the reservation that a post or a void answers.
 	Reservation *protocol.TransferID `json:"reservation,omitzero"`
+	// QueuedPayment is the ID of the payment that a cancellation ends.
+	QueuedPayment *protocol.TransferID `json:"queued_payment,omitzero"`
 	// KnownHeight is a height that was certified before the payment was accepted.
 	KnownHeight uint64 `json:"known_height,omitzero"`
 }

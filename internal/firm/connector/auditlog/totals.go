@@ -72,7 +72,7 @@ func (t *totals) checkLimits(records []Record, limits map[protocol.Currency]prot
 	for currency, limit := range limits {
 		var requested client.Total
 		for index := range records {
-			if _, isCharged := t.openCharges[records[index].Key]; !isCharged && records[index].Currency == currency && !records[index].Kind.IsAnswer() {
+			if _, isCharged := t.openCharges[records[index].Key]; !isCharged && records[index].Currency == currency && !records[index].Kind.IsSignedEnding() {
 				requested = requested.Add(records[index].Amount)
 			}
 		}
@@ -93,7 +93,7 @@ func (t *totals) shouldRelease(key Key, outcome *Outcome) bool {
 		return false
 	case outcome.Status == client.StatusRejected, outcome.Status == client.StatusRefused:
 		return true
-	case (outcome.Status == client.StatusSettled || outcome.Status == client.StatusReserved) && outcome.Position.Height <= open.KnownHeight:
+	case (outcome.Status == client.StatusSettled || outcome.Status.HasEnding()) && outcome.Position.Height <= open.KnownHeight:
 		return true
 	}
 	return outcome.HasNoEffect && !open.isRetried
@@ -102,7 +102,7 @@ func (t *totals) shouldRelease(key Key, outcome *Outcome) bool {
 func (t *totals) applyRecord(record *Record) {
 	open, isOpen := t.openCharges[record.Key]
 	switch {
-	case record.Kind.IsAnswer(): // It spends none of the firm's money.
+	case record.Kind.IsSignedEnding(): // It spends none of the firm's money.
 	case record.Event == EventAccepted && isOpen:
 		open.isRetried = true
 		t.openCharges[record.Key] = open

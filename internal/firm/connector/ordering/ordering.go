@@ -6,10 +6,12 @@ import "github.com/dovetail-clearing/dovetail/protocol"
 
 // Funds is what an account can pay.
 type Funds struct {
-	// Available is the largest payment that can settle. A larger one is rejected wherever it is in the order.
+	// Available is the largest payment that can settle. A larger one, unless queueable, is rejected wherever it is in the order.
 	Available protocol.Amount
 	// Uncommitted is the part of Available that no payment outside the sequence can take first.
 	Uncommitted protocol.Amount
+	// IsQueueClear is set for each priority that no queued payment is known to precede.
+	IsQueueClear map[protocol.Priority]bool
 }
 
 // Round is a prefix of a sequence of transfers.
@@ -23,10 +25,12 @@ type Round struct {
 // PlanFundedRound returns the prefix in which each transfer is covered together with all others, or cannot be covered at all.
 func PlanFundedRound(sequence []*protocol.Transfer, funds Funds) Round {
 	count := walkSequence(sequence, funds, func(index int) bool {
-		if sequence[index].Amount > funds.Uncommitted {
+		// A queue keeps the order of positions.
+		transfer := sequence[index]
+		if transfer.Amount > funds.Uncommitted || transfer.Kind == protocol.TransferQueueable && !funds.IsQueueClear[transfer.Priority] {
 			return false
 		}
-		funds.Uncommitted -= sequence[index].Amount
+		funds.Uncommitted -= transfer.Amount
 		return true
 	})
 	return Round{Count: count, IsOrdered: make([]bool, count)}
@@ -54,7 +58,7 @@ func walkSequence(sequence []*protocol.Transfer, funds Funds, isAccepted func(in
 			}
 			isReturned[*original] = true
 		}
-		if transfer.Amount <= funds.Available && !isAccepted(index) {
+		if (transfer.Amount <= funds.Available || transfer.Kind == protocol.TransferQueueable) && !isAccepted(index) {
 			return index
 		}
 	}

@@ -50,11 +50,44 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// List selects one of a firm's sets of open transfers.
+type List uint8
+
+// Lists.
+const (
+	ListIncomingReservations List = iota
+	ListOutgoingReservations
+	ListQueue
+)
+
+func (l List) contains(transfer *protocol.Transfer, firm protocol.FirmID) bool {
+	account := transfer.Debit
+	if l == ListIncomingReservations {
+		account = transfer.Credit
+	}
+	return account.Firm() == firm && transfer.Kind.ConcernsQueue() == (l == ListQueue)
+}
+
+func (t *Tracker) readStatePage(ctx context.Context, list List, cursor string, limit int) (*client.ReservationPage, error) {
+	query := client.ReservationQuery{Firm: t.firm, Direction: client.DirectionIncoming, Cursor: cursor, Limit: limit}
+	switch list {
+	case ListQueue:
+		page, err := t.ledger.ListQueue(ctx, client.QueueQuery{Firm: t.firm, Cursor: cursor, Limit: limit})
+		if err != nil {
+			return nil, err
+		}
+		return &client.ReservationPage{ReservationHead: page.ReservationHead, Reservations: page.Payments}, nil
+	case ListOutgoingReservations:
+		query.Direction = client.DirectionOutgoing
+	}
+	return t.ledger.ListReservations(ctx, query)
+}
+
 // Query selects a page of open transfers.
 type Query struct {
-	Direction client.Direction
-	Cursor    Cursor
-	Limit     int
+	List   List
+	Cursor Cursor
+	Limit  int
 	// WaitEnd is the time until which an empty page waits for a new transfer.
 	WaitEnd time.Time
 	// IsSelected gets a transfer that may lack its reference. It must not block.
@@ -75,11 +108,7 @@ func (t *Tracker) ListOpen(ctx context.Context, query Query) (*Page, error) {
 		return nil, err
 	}
 	isSelected := func(transfer *protocol.Transfer) bool {
-		account := transfer.Credit
-		if query.Direction == client.DirectionOutgoing {
-			account = transfer.Debit
-		}
-		return account.Firm() == t.firm && query.IsSelected(transfer)
+		return query.List.contains(transfer, t.firm) && query.IsSelected(transfer)
 	}
 	for {
 		page := new(Page)
@@ -130,7 +159,7 @@ func (t *Tracker) scanState(ctx context.Context, query Query) (*Page, error) {
 	defer t.scans.Release(1)
 	cursor, limit := query.Cursor, query.Limit
 	for range maxScanReads {
-		source, err := t.ledger.ListReservations(ctx, client.ReservationQuery{Firm: t.firm, Direction: query.Direction, Cursor: cursor.scanCursor, Limit: limit})
+		source, err := t.readStatePage(ctx, query.List, cursor.scanCursor, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -144,7 +173,7 @@ func (t *Tracker) scanState(ctx context.Context, query Query) (*Page, error) {
 		var keys []protocol.TransferKey
 		rowCount := 0
 		for _, row := range source.Reservations {
-			if comparePositions(row.Position, cursor.from) >= 0 && row.Position.Height <= scanHeight && query.IsSelected(&row.Transfer) {
+			if ComparePositions(row.Position, cursor.from) >= 0 && row.Position.Height <= scanHeight && query.IsSelected(&row.Transfer) {
 				if keys = append(keys, row.Transfer.GetPaymentKey()); len(keys) > query.Limit {
 					break
 				}
@@ -184,7 +213,7 @@ func (t *Tracker) ReadStarts(ctx context.Context, keys []protocol.TransferKey) (
 		return nil, err
 	}
 	for index, record := range records {
-		if record == nil || !IsOpenStatus(record.Status) {
+		if record == nil || !record.Status.HasEnding() {
 			return nil, fmt.Errorf("the start of transfer %s of firm %d was not read", keys[index].ID, keys[index].Firm)
 		}
 	}

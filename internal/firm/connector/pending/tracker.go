@@ -29,18 +29,19 @@ const (
 type Start struct {
 	Key      protocol.TransferKey
 	Position protocol.Position
+	// IsQueued is set for a queued payment, which is only in its payer's pending feed.
+	IsQueued bool
 }
 
-// IsOpenStatus reports whether an entry with status starts a pending transfer.
-func IsOpenStatus(status client.TransferStatus) bool { return status == client.StatusReserved }
-
-// GetStart takes a record for whose status IsOpenStatus holds.
+// GetStart takes a record whose status has an ending.
 func GetStart(record *client.TransferRecord) Start {
-	return Start{Key: record.Transfer.GetPaymentKey(), Position: record.Position}
+	return Start{Key: record.Transfer.GetPaymentKey(), Position: record.Position, IsQueued: record.Status == client.StatusQueued}
 }
 
 // SettlesStart reports whether transfer, which has settled, is the ending of a pending transfer. Only the start has the payer's reference.
-func SettlesStart(transfer *protocol.Transfer) bool { return transfer.Kind == protocol.TransferPost }
+func SettlesStart(transfer *protocol.Transfer) bool {
+	return transfer.Kind == protocol.TransferPost || transfer.Kind == protocol.TransferSettlement
+}
 
 // MergeSettlement returns ending, for which SettlesStart holds, with the ID and the reference of start.
 func MergeSettlement(start, ending *protocol.Transfer) *protocol.Transfer {
@@ -125,7 +126,7 @@ func (t *Tracker) applyPage(page *client.PendingFeedPage) {
 	t.window.addPage(page)
 	t.mutex.Unlock()
 	for index := range page.Transfers {
-		if record := &page.Transfers[index]; !IsOpenStatus(record.Status) {
+		if record := &page.Transfers[index]; !record.Status.HasEnding() {
 			t.notifyWatchers(record)
 		}
 	}
@@ -162,7 +163,7 @@ func (t *Tracker) waitUntilOpen(ctx context.Context) error {
 	}
 }
 
-// Watch calls onEnding once with the certified ending of start, unless ctx ends first. onEnding must not block.
+// Watch calls onEnding once with the certified ending of start, which is no queued payment of another firm, unless ctx ends first. onEnding must not block.
 func (t *Tracker) Watch(ctx context.Context, start Start, onEnding func(*client.TransferRecord)) {
 	t.start()
 	t.mutex.Lock()
@@ -216,14 +217,23 @@ func (t *Tracker) fetchEnding(ctx context.Context, key protocol.TransferKey) (*c
 
 // ReadEnding returns nil if start is still open at a height that is at least the highest that the client has seen.
 func (t *Tracker) ReadEnding(ctx context.Context, start Start) (*client.TransferRecord, error) {
-	minHeight := t.ledger.MinHeight()
-	t.mutex.Lock()
-	ending, isCurrent := t.window.endings[start.Key], t.window.covers(start.Position) && t.window.end.Height > minHeight
-	t.mutex.Unlock()
-	if ending != nil || isCurrent {
-		return ending, nil
+	for minHeight := t.ledger.MinHeight(); ; {
+		t.mutex.Lock()
+		isCovered := t.window.covers(start.Position) && (!start.IsQueued || start.Key.Firm == t.firm)
+		ending, endHeight, changed, feedErr := t.window.endings[start.Key], t.window.end.Height, t.changed, t.feedErr
+		t.mutex.Unlock()
+		if ending != nil || isCovered && endHeight > minHeight {
+			return ending, nil
+		} else if !isCovered || endHeight > start.Position.Height || feedErr != nil {
+			return t.fetchEnding(ctx, start.Key)
+		}
+		// The page with the start is on its way, and serves all payments of that block.
+		select {
+		case <-changed:
+		case <-time.After(retryDelay):
+			return t.fetchEnding(ctx, start.Key)
+		}
 	}
-	return t.fetchEnding(ctx, start.Key)
 }
 
 // FindCachedStart returns the record that started the pending transfer with key, if that needs no read.
@@ -247,7 +257,7 @@ func (t *Tracker) ReadStart(ctx context.Context, key protocol.TransferKey) (*cli
 	}
 	defer t.reads.Release(1)
 	record, err := t.ledger.GetTransfer(ctx, key)
-	if err == nil && IsOpenStatus(record.Status) {
+	if err == nil && record.Status.HasEnding() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.starts.add(key, record)

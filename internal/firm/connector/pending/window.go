@@ -23,12 +23,13 @@ func newWindow(maxBytes int) window {
 	return window{maxBytes: maxBytes, starts: make(map[protocol.TransferKey]*client.TransferRecord), endings: make(map[protocol.TransferKey]*client.TransferRecord)}
 }
 
-func comparePositions(left, right protocol.Position) int {
+// ComparePositions orders positions as the ledger does.
+func ComparePositions(left, right protocol.Position) int {
 	return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.Index, right.Index))
 }
 
 func selectLaterPosition(left, right protocol.Position) protocol.Position {
-	if comparePositions(left, right) < 0 {
+	if ComparePositions(left, right) < 0 {
 		return right
 	}
 	return left
@@ -46,11 +47,11 @@ func (w *window) isOpen() bool { return w.first.Height > 0 }
 
 // covers reports whether the window has, or will get, every entry from position on.
 func (w *window) covers(position protocol.Position) bool {
-	return w.isOpen() && comparePositions(position, w.first) >= 0
+	return w.isOpen() && ComparePositions(position, w.first) >= 0
 }
 
 func (w *window) selectIndex(record *client.TransferRecord) map[protocol.TransferKey]*client.TransferRecord {
-	if IsOpenStatus(record.Status) {
+	if record.Status.HasEnding() {
 		return w.starts
 	}
 	return w.endings
@@ -77,10 +78,10 @@ func (w *window) addPage(page *client.PendingFeedPage) {
 // listOpen returns up to limit selected starts without an ending from position from on, and the position that follows them.
 func (w *window) listOpen(from protocol.Position, limit int, isSelected func(*protocol.Transfer) bool) (open []*client.TransferRecord, next protocol.Position, hasMore bool) {
 	index, _ := slices.BinarySearchFunc(w.records, from, func(record *client.TransferRecord, from protocol.Position) int {
-		return comparePositions(record.Position, from)
+		return ComparePositions(record.Position, from)
 	})
 	for _, record := range w.records[index:] {
-		if !IsOpenStatus(record.Status) || w.endings[record.Transfer.GetPaymentKey()] != nil || !isSelected(record.Transfer) {
+		if !record.Status.HasEnding() || w.endings[record.Transfer.GetPaymentKey()] != nil || !isSelected(record.Transfer) {
 			continue
 		}
 		if len(open) == limit {

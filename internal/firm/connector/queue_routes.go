@@ -1,0 +1,96 @@
+package connector
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// QueuedPayment is a payment that waits for funds.
+type QueuedPayment struct {
+	IncomingPayment
+	queues.Terms
+}
+
+// QueuePage is the response of GET /v1/queue.
+type QueuePage struct {
+	Payments []QueuedPayment `json:"payments"`
+	Next     pending.Cursor  `json:"next"`
+	HasMore  bool            `json:"has_more"`
+}
+
+func (c *Connector) listQueue(call *call) error {
+	var account protocol.AccountID
+	hasAccount := call.query.Has("account")
+	if call.parseText("account", &account); hasAccount && account.Firm() != c.firm {
+		call.failParameter("account is %.40q, expected an account of firm %d", call.query.Get("account"), c.firm)
+	}
+	query := pending.Query{List: pending.ListQueue, Limit: call.parseLimit(), IsSelected: func(transfer *protocol.Transfer) bool {
+		return call.token.hasAccount(transfer.Debit) && (!hasAccount || transfer.Debit == account)
+	}}
+	queued, page, err := c.readOpenTransfers(call, query, func(*movement) bool { return true })
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(queued, func(left, right *movement) int {
+		return cmp.Or(queues.CompareTurns(left.Transfer, right.Transfer), pending.ComparePositions(left.Position, right.Position))
+	})
+	response := QueuePage{Next: page.Next, HasMore: page.HasMore}
+	for _, read := range queued {
+		terms := queues.Terms{QueueUntil: pending.Deadline(read.Transfer.QueueUntil), Priority: &read.Transfer.Priority}
+		response.Payments = append(response.Payments, QueuedPayment{IncomingPayment: read.describePayment(), Terms: terms})
+	}
+	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
+	return nil
+}
+
+func (c *Connector) cancelPayment(call *call) error {
+	wait, err := call.readOptionalJSON(new(struct{}))
+	if err != nil {
+		return err
+	}
+	key := call.request.PathValue("key")
+	id := c.deriveTransferID(key)
+	ctx, cancel := call.newContext(ledgerReadTimeout)
+	defer cancel()
+	record, err := c.lookUpPayment(ctx, call.token, nil, id)
+	var started *payment
+	switch {
+	case err != nil:
+		return convertLedgerError(err)
+	case record == nil:
+		return newProblem(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; "+
+			"a message without a UETR needs its transfer_id from /v1/queue", c.ledger.MinHeight())
+	case record.Status == client.StatusPending:
+		started = newFinishedPayment(newFailure(CodeNotQueued, "the payment has no position yet"))
+	case record.Status != client.StatusQueued:
+		started = newFinishedPayment(*newRefusal(CodeNotQueued, "the payment is %s, and was never queued", record.Status))
+	default:
+		cancellation := protocol.NewCancellation(c.hashTransferID("cancellation", id.String()), record.Transfer)
+		payments, err := c.startInstructions(call, []*instruction{{transfer: cancellation, fingerprint: computeFingerprint(cancellation, nil)}})
+		if err != nil {
+			return err
+		}
+		started = payments[0]
+	}
+	c.respondAfterOutcome(call, started, wait, func(result outcome) (int, string, []byte) {
+		return result.getHTTPStatus(), client.MediaTypeJSON, encodeJSON(newPaymentResponse(key, id, result))
+	})
+	return nil
+}
+
+// parseQueueTerms reads the parameters with which a message's payments may wait for funds.
+func (c *call) parseQueueTerms() {
+	if c.parseText("queue_until", &c.queueTerms.QueueUntil); c.query.Has("priority") {
+		c.queueTerms.Priority = new(protocol.Priority)
+		c.parseText("priority", c.queueTerms.Priority)
+	}
+	if err := c.queueTerms.Check(); err != nil {
+		c.failParameter("%v", err)
+	}
+}
