@@ -16,3 +16,6 @@ A connector keeps no state that another one needs. A reservation has two steps b
 | A void's reason | Encrypted remittance text, as `AC04: text` | A new type of plaintext would be unreadable for the command line, and unwritable for a plain client |
 | Finding the payment of a pacs.002 | Only by its key | The reference index has no open payment, and its update would be on the path of each answer |
 | The daily limit | Charged at the reservation; the ending frees the rest | Charged at the post, the payee would decide whether the payer's limit holds |
+| How a message asks to be queued | The parameter `queue_until` | `SttlmPrty` or a deadline alone would turn today's final `AM04` into a payment that settles hours later |
+| The answer to a queued message | `ACSP` at once | A wait for the ending holds each request for all of `wait_ms`, and `PDNG` does not say that the ledger has the payment |
+| A request's order in a queue | One transaction a round, until one of its payments has settled at once | The balance does not show whether an earlier payment holds the queue back |
