@@ -1,8 +1,10 @@
 package chaintest
 
 import (
+	"crypto/ed25519"
 	"fmt"
 
+	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -47,8 +49,15 @@ func buildVersion5Vectors(ledger *Ledger) []section {
 	altered := ledger.BuildSmallReceipt(50, 1)
 	altered.Block.Header.RoundIntervalMillis++
 	action := &protocol.Action{Type: protocol.ActionSetRoundInterval, RoundIntervalMillis: 250}
+	supervisorKey := keys.GetPublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	addition := &protocol.Action{Type: protocol.ActionAddSupervisor, Name: "central-bank", SupervisorKey: supervisorKey}
+	removal := &protocol.Action{Type: protocol.ActionRemoveSupervisor, SupervisorKey: supervisorKey}
 	return []section{
-		{"version_5_actions", []object{{"firm": 1, "action": action, "encoded": encodeHex(action)}}},
+		{"version_5_actions", []object{
+			{"firm": 1, "action": action, "encoded": encodeHex(action)},
+			{"firm": 1, "action": addition, "encoded": encodeHex(addition)},
+			{"firm": 1, "action": removal, "encoded": encodeHex(removal)},
+		}},
 		{"version_5_chain", ledger.Records[42:]},
 		{"version_5_chain_digests", buildChainDigests(ledger, 45, 49)},
 		{"version_5_chain_cases", buildChainCases(ledger, cases)},
