@@ -221,7 +221,8 @@ func (c *Core) startJob() bool {
 		return true
 	}
 	// It is too late for a vote, and catch-up takes the batches from FindValidation without their signature checks.
-	if lag := c.subscriptions.lagBlockCount; (lag > 1 || lag > 0 && !c.validation.hasRequired()) && c.reception.isOutpaced() {
+	// Only consensus can close the last of a lag, so what it requires goes on there.
+	if s := c.subscriptions; c.reception.isOutpaced() && (s.isBehind() || s.lagBlockCount > 0 && !c.validation.hasRequired()) {
 		return false
 	}
 	job := c.validation.pop()

@@ -364,7 +364,11 @@ func (r *reception) maintain() {
 			a.isSampled = false
 			r.conditions.recordArrivals(a)
 		}
-		if age < r.stretchTimeout(assemblyLifetime) || a.isUnfinished() && age < r.stretchTimeout(maxUnfinishedTime) || a.state == stateValidating && !r.validation.remove(a.job) {
+		if age < r.stretchTimeout(assemblyLifetime) || a.isUnfinished() && age < r.stretchTimeout(maxUnfinishedTime) {
+			return false
+		}
+		// Catch-up would have to download it again.
+		if a.state == stateValidating && (r.subscriptions.lagBlockCount > 0 || !r.validation.remove(a.job)) {
 			return false
 		}
 		r.retireAssembly(a)

@@ -10,7 +10,11 @@ import (
 // A submission waits in the batch queue, or first in the deferrals. It leaves as a forward or in a batch of this validator, and
 // then waits in a held batch for its block. Whatever goes wrong on the way, it returns to the batch queue.
 
-func (c *Core) canSend() bool { return c.self != nil && !c.subscriptions.isLagging }
+// canSend is false for a validator that lags after an outage, in which its clients have used others. An outpaced one
+// has just accepted its queue.
+func (c *Core) canSend() bool {
+	return c.self != nil && (!c.subscriptions.isLagging || c.reception.isOutpaced() && !c.subscriptions.isUnsubscribed)
+}
 
 func (c *Core) isHalted() bool { return c.window.isSilent() || c.chain.isBlockOverdue(c.now) }
 

@@ -30,7 +30,7 @@ func (c *Core) listCandidates(now time.Duration, manifests []protocol.Manifest) 
 	return slices.DeleteFunc(c.store.listOmitted(manifests), func(held *heldBatch) bool { return !c.availability.isListable(now, held) })
 }
 
-// HasMissedBatches reports that this validator was behind a moment ago, so its proposal would omit batches that
+// HasMissedBatches reports that this validator was behind or outpaced a moment ago, so its proposal would omit batches that
 // another proposer lists. The signers of the blocks that it missed never report that.
 func (c *Core) HasMissedBatches(now time.Duration) bool { return now < c.subscriptions.missedUntil }
 

@@ -36,13 +36,19 @@ func (s *subscriptions) hasLease(id protocol.ValidatorID) bool {
 	return isListed
 }
 
+func (s *subscriptions) computeThreshold() uint64 {
+	return max(laggingBlockCount, uint64(minLag/s.chain.head.RoundInterval))
+}
+
+func (s *subscriptions) isBehind() bool { return s.lagBlockCount > s.computeThreshold()/3 }
+
 func (s *subscriptions) recordMiss() { s.missedUntil = s.now + s.chain.head.RoundInterval }
 
 func (s *subscriptions) updateLag(blockCount uint64) {
-	threshold := max(laggingBlockCount, uint64(minLag/s.chain.head.RoundInterval))
-	currentBlockCount := threshold / 3
-	s.lagBlockCount, s.isLagging = blockCount, blockCount >= threshold || s.isLagging && blockCount > currentBlockCount
-	if blockCount > currentBlockCount {
+	threshold := s.computeThreshold()
+	s.lagBlockCount = blockCount
+	s.isLagging = blockCount >= threshold || s.isLagging && s.isBehind()
+	if s.isBehind() {
 		s.recordMiss()
 	}
 	switch {

@@ -53,6 +53,10 @@ var controls = []struct {
 		"TestWorkShrinksWhileTheCPUIsShort", CheckUsualLatency,
 	},
 	{
+		"certified_signatures", "receiving.go", "c.certified[hash] = true", "c.certified[hash] = false",
+		"TestValidatorsOnAStarvedHostFollowTheLedgerAndServeTheirClients", CheckUsualLatency,
+	},
+	{
 		"relay_health", "relays.go", "relay != s.self && !isSilent && !state.hasMissedShard", "relay != s.self && (true || isSilent || state.hasMissedShard)",
 		"TestLatencyReturnsToBaselineWhileMostRelaysAreDown", CheckUsualLatency,
 	},
@@ -80,6 +84,7 @@ var unitControls = []struct{ name, file, original, replacement, test string }{
 	{"first_claim_of_a_prefix", "reception.go", "first == nil ||", "true ||", "TestClaimOfAnothersHashPrefixDoesNotDelayARequiredBatch"},
 	{"held_share_by_firm", "sender_limits.go", "float64(firmCharge) > firmLimit", "true", "TestIncompleteBroadcastsOfAFaultyMinorityLeaveAGatewayItsFirmsShare"},
 	{"bound_of_feigned_loss", "conditions.go", "if a.outbound == nil {", "if false {", "TestBatcherCanFeignOnlyTheLossOfFaultyRelays"},
+	{"outpaced", "reception.go", "return r.now < r.outpacedUntil", "return false", "TestOnlyAnOutpacedValidatorKeepsReceivingBehindSlowWorkers"},
 	{"batches_of_a_proposal", "selection.go", "maxManifestCopies/max(", "100*maxManifestCopies/max(", "TestProposalListsFewerBatchesAmongMoreValidators"},
 }
 

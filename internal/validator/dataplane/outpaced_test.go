@@ -1,0 +1,84 @@
+package dataplane
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+// queueTestBatch receives a whole broadcast of validator 2, which then waits for a worker.
+func (c *Core) queueTestBatch(hashPrefix uint64) (hash protocol.Hash) {
+	c.receiveTestShards(2, hashPrefix, erasure.CountDataShards(maxBatchBytes))
+	binary.BigEndian.PutUint64(hash[:], hashPrefix)
+	return hash
+}
+
+// newSlowCore has had a batch waiting for a worker for a round, which a quorum then certifies if isCertified.
+func newSlowCore(isCertified bool) (*Core, protocol.Hash) {
+	c := newTestCore(8, 2)
+	hash := c.queueTestBatch(1)
+	if c.now += testRoundInterval; isCertified {
+		c.Handle(c.now, BlockCertified{Height: 1, Manifest: protocol.Manifest{hash}})
+	}
+	return c, hash
+}
+
+func TestOnlyAnOutpacedValidatorKeepsReceivingBehindSlowWorkers(t *testing.T) {
+	for _, isOutpaced := range []bool{false, true} {
+		c, _ := newSlowCore(isOutpaced)
+		if isReceived := c.FindValidation(c.queueTestBatch(2)) != nil; isReceived != isOutpaced {
+			t.Errorf("with isOutpaced %t, isReceived is %t", isOutpaced, isReceived)
+		}
+		if wait := c.estimateQuorumWait(); (wait == 0) != isOutpaced || c.HasMissedBatches(c.now) != isOutpaced {
+			t.Errorf("with isOutpaced %t, the quorum's wait is %v and HasMissedBatches %t", isOutpaced, wait, c.HasMissedBatches(c.now))
+		}
+	}
+}
+
+func TestOwnWaitForAWorkerCountsOnlyUpToTheQuorumDelay(t *testing.T) {
+	const excess = 100 * time.Millisecond
+	c, _ := newSlowCore(false)
+	c.capacity.recordQuorumDelay(c.capacity.getBaseDelay() + excess)
+	if wait := c.estimateQuorumWait(); wait != excess {
+		t.Errorf("the quorum's wait is %v, expected %v", wait, excess)
+	}
+}
+
+func TestOutpacedValidatorLeavesItsBatchesToCatchUpAndSendsWhatItAccepted(t *testing.T) {
+	c, hash := newSlowCore(true)
+	c.Handle(c.now, LagChanged{BlockCount: laggingBlockCount})
+	if c.startJob() || !c.canSend() || c.CheckDelivery() == nil {
+		t.Fatal("expected no validation, no new submission, and the sending of the earlier ones")
+	}
+	if c.runMaintenance(2*maxUnfinishedTime, true, nil); c.FindValidation(hash) == nil {
+		t.Fatal("the batch was dropped before catch-up reached it")
+	}
+	block := c.chain.head
+	block.Height, block.Manifest = 1, protocol.Manifest{hash}
+	if c.Handle(c.now, block); c.validation.pop() != nil {
+		t.Error("the batch of an applied block still awaits validation")
+	}
+}
+
+func TestBlockIsNotOverdueWhileLaterOnesAreCertified(t *testing.T) {
+	c := newTestCore(8, 2)
+	for lag := range uint64(5) {
+		if c.Handle(c.now+testRoundInterval, LagChanged{BlockCount: lag + 1}); c.chain.isRecovering(c.now) {
+			t.Fatalf("a block counts as overdue at a lag of %d", lag+1)
+		}
+	}
+}
+
+func TestForwardsFollowTheCertifiedTurn(t *testing.T) {
+	c := newTestCore(8, 2)
+	c.applyTestBlock(3)
+	c.applyTestBlock(4)
+	before := c.chain.listBatchers()[0]
+	c.Handle(c.now, BlockCertified{Height: c.chain.head.Height + 1})
+	if after := c.chain.listBatchers()[0]; before != 3 || after != 4 {
+		t.Errorf("the batcher changed from %d to %d, expected from 3 to 4", before, after)
+	}
+}
