@@ -47,8 +47,8 @@ func TestBacklogIsBoundedDuringStallAndDrains(t *testing.T) {
 // The round is so long that no block is overdue, and only the window stops the senders.
 func TestFlightIsBoundedBeforeABlockIsOverdue(t *testing.T) {
 	scenario := newControlScenario(t)
-	scenario.RoundInterval, scenario.EndsWithLoad = 30*time.Second, true
-	scenario.Faults = []Fault{{Kind: FaultPartition, Start: 4 * time.Second, Duration: disturbanceStart, StakeShare: 0.45}}
+	scenario.RoundInterval, scenario.Phases[0].Duration, scenario.EndsWithLoad = 30*time.Second, 20*time.Second, true
+	scenario.Faults = []Fault{{Kind: FaultPartition, Start: 4 * time.Second, Duration: 20 * time.Second, StakeShare: 0.45}}
 	for _, violation := range Run(scenario).Violations {
 		if violation.Check == CheckBoundedFlight {
 			t.Error(violation)
