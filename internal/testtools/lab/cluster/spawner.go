@@ -12,6 +12,8 @@ const (
 	// defaultMaxProcs covers a validator's bursts of signature checks. More threads would only spin,
 	// unless the validator has that many cores to itself.
 	defaultMaxProcs = 4
+	// Under minPinnedPerCore validators for each core, pinning would give some of them half the CPU time of the others.
+	minPinnedPerCore = 2
 	// From minBatchScheduledPerCore validators on each core, context switches take a large part of the
 	// CPU. A waking thread then preempts no other, and timers may expire late, by timerSlackPerValidator
 	// for each validator of the core. See journal/one-host-efficiency.md.
@@ -35,7 +37,7 @@ func newSpawner(cores coreSets, validatorCount, maxProcs int) *spawner {
 	s := &spawner{requests: make(chan func()), maxProcs: maxProcs, cores: cores.validators}
 	switch {
 	case maxProcs > 0:
-	case validatorCount > len(s.cores):
+	case validatorCount >= minPinnedPerCore*len(s.cores):
 		// Waking an idle core costs more than handling a packet. But under validators.cpu_cores, the
 		// capacity of those cores is under test, and pinning would leave one idle while another is full.
 		s.maxProcs, s.isPinning = 1, len(cores.clients) == 0
