@@ -80,8 +80,8 @@ func BenchmarkReservations(b *testing.B) {
 				l.commitBatches(l.buildBatches(l.generateBlock(1_000_000, false))...)
 			}
 			l.queuePayments(*queuedPaymentsFlag)
-			// This leaves the writes and merges of the open pending transfers out of the measurement.
-			l.CommitUntil(400)
+			// This leaves the writes, merges and first examinations of the open pending transfers out of the measurement.
+			l.CommitUntil(1000)
 			require.NoError(b, l.checkpoints.WaitForStates(b.Context()))
 			l.reference = make([]byte, benchmarkReferenceBytes)
 			excludedCPU := readCPUTime()
