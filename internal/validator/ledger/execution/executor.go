@@ -202,13 +202,13 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 		x.batchEnds = append(x.batchEnds, batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)})
 	}
 	x.movements.drainQueue()
+	x.fillEntries(batches)
 	if err := x.settleQueues(); err != nil {
 		return err
 	}
 	x.storeAllowances()
 	x.finishStateChanges()
 	x.Balances = x.balances
-	x.fillEntries(batches)
 	x.appendEndingRows()
 	return x.err
 }

@@ -100,32 +100,42 @@ func (s *queueStore) linkQueues() []protocol.AccountID {
 }
 
 // listWokenAccounts returns those with a WakeBalance whose balance the block has left at or above it, or whose reserved amount it has written.
+// Only a credit can do the first, so it reads the block's rows instead of all changed balances.
 func (s *queueStore) listWokenAccounts() []protocol.AccountID {
-	balances, reservedAmounts := s.balances.Entries, s.reservedAmounts.Entries
-	woken := make([][]protocol.AccountID, (len(balances)+len(reservedAmounts))/ChunkEntries+1)
-	s.recordError(parallel.RunChunks(len(balances)+len(reservedAmounts), ChunkEntries, func(start, end int) (err error) {
-		accounts, amounts := make([]protocol.AccountID, 0, end-start), make([]protocol.Amount, 0, end-start)
+	woken := make([][]protocol.AccountID, len(s.Rows)/ChunkEntries+1)
+	s.recordError(parallel.RunChunks(len(s.Rows), ChunkEntries, func(start, end int) (err error) {
+		credited := make([]protocol.AccountID, 0, end-start)
+		var balances []protocol.Amount
 		for index := start; index < end; index++ {
-			var account protocol.AccountID
-			balance := protocol.Amount(math.MaxInt64)
-			if index < len(balances) {
-				account, balance = balances[index].Key, balances[index].Value
-			} else {
-				account = reservedAmounts[index-len(balances)].Key
-			}
-			if s.hasOutgoing(ClassQueued, account.Firm()) {
-				accounts, amounts = append(accounts, account), append(amounts, balance)
+			if row := &s.Rows[index]; row.HasMovement(SideCredit) && s.hasOutgoing(ClassQueued, row.Firms[SideCredit]) {
+				credited, balances = append(credited, row.Accounts[SideCredit]), append(slices.Grow(balances, end-index), row.Balances[SideCredit])
 			}
 		}
-		wakeBalances, err := s.parentTable.ReadAccountAmounts(WakeBalance, accounts, nil)
-		for index, wakeBalance := range wakeBalances {
-			if wakeBalance != 0 && amounts[index] >= wakeBalance {
-				woken[start/ChunkEntries] = append(woken[start/ChunkEntries], accounts[index])
-			}
-		}
+		woken[start/ChunkEntries], err = s.filterWoken(credited, func(index int, wakeBalance protocol.Amount) bool {
+			return balances[index] >= wakeBalance && s.getBalance(credited[index], nil, StoredBalance{Exists: true}) >= wakeBalance
+		})
 		return err
 	}))
-	return slices.Concat(woken...)
+	var reserving []protocol.AccountID
+	for _, entry := range s.reservedAmounts.Entries {
+		if s.hasOutgoing(ClassQueued, entry.Key.Firm()) {
+			reserving = append(reserving, entry.Key)
+		}
+	}
+	reserving, err := s.filterWoken(reserving, func(int, protocol.Amount) bool { return true })
+	s.recordError(err)
+	return slices.Concat(append(woken, reserving)...)
+}
+
+// filterWoken returns those of accounts that have a WakeBalance, and for whose index isWoken holds.
+func (s *queueStore) filterWoken(accounts []protocol.AccountID, isWoken func(index int, wakeBalance protocol.Amount) bool) (woken []protocol.AccountID, _ error) {
+	wakeBalances, err := s.parentTable.ReadAccountAmounts(WakeBalance, accounts, nil)
+	for index, wakeBalance := range wakeBalances {
+		if wakeBalance != 0 && isWoken(index, wakeBalance) {
+			woken = append(woken, accounts[index])
+		}
+	}
+	return woken, err
 }
 
 // pushReady appends accounts to listReady in ascending order.

@@ -300,3 +300,9 @@ func TestLongCycleOfDeepQueuesSettlesInTheBlockThatCompletesIt(t *testing.T) {
 	}
 	f.requireBlock("queued"+strings.Repeat(" :settled", 6), buildPayment(5))
 }
+
+func TestOffsettingLeavesOutTheSmallestLowPaymentThatEndsTheDeficit(t *testing.T) {
+	f := newQueueFixture(t)
+	f.requireBlock("queued queued queued large:settled back:settled",
+		f.buildQueueable("small", payer, thirdAccount, 1500, low), f.buildQueueable("large", payer, payee, 5000, low), f.buildQueueable("back", payee, payer, 5000, normal))
+}

@@ -23,6 +23,9 @@ func (v *View) FindStateValue(key statetable.Key) ([]byte, error) {
 // ListStateRows is that of execution.StateTable.
 func (v *View) ListStateRows(keys statetable.Range, limit int, later execution.Overlay) ([]statetable.Row, error) {
 	rows, err := v.index.stateRuns.ListRows(keys, limit, slices.Concat(later, v.overlay[:len(v.listUnflushedLayers())]).ListStateChanges())
+	if v.index.stateRuns.NeedsFullMerge() {
+		v.index.requestMerges()
+	}
 	return rows, v.index.checkError(err)
 }
 

@@ -18,6 +18,8 @@ const (
 	filePrefix = "state-"
 	// minMergeInputs keeps a small table from being merged after each Add.
 	minMergeInputs = 4
+	// maxPassedTombstones take a listing a few milliseconds.
+	maxPassedTombstones = 32 << 10
 )
 
 // Runs is the table on disk: immutable files, of which the newest with a key has its row. Its memory use is bounded whatever
@@ -25,10 +27,11 @@ const (
 //
 // It is safe for concurrent use, with one Add or Clear at a time. Reads return store.ErrDamaged for a damaged file.
 type Runs struct {
-	fileSystem vfs.FS
-	directory  string
-	cache      pageCache
-	lastID     atomic.Uint64
+	fileSystem     vfs.FS
+	directory      string
+	cache          pageCache
+	lastID         atomic.Uint64
+	needsFullMerge atomic.Bool
 
 	// mergeMutex is held while runs are replaced. It is taken before mutex.
 	mergeMutex sync.Mutex
@@ -135,14 +138,16 @@ func (t *Runs) Clear() error {
 }
 
 // Merge merges the oldest run that is no larger than all later ones together with them, until there is none. So the number of
-// runs is logarithmic, and tombstones reach the oldest run, where they are dropped, before they outgrow it.
+// runs is logarithmic, and tombstones reach the oldest run, where they are dropped, before they outgrow it. With NeedsFullMerge, it first merges all runs.
 func (t *Runs) Merge(ctx context.Context) error {
 	t.mergeMutex.Lock()
 	defer t.mergeMutex.Unlock()
 	for {
 		runs := t.getRuns()
 		start := findMergeStart(runs)
-		if len(runs)-start < minMergeInputs {
+		if t.NeedsFullMerge() {
+			start = 0
+		} else if len(runs)-start < minMergeInputs {
 			return nil
 		}
 		rows := Merge(iterateRuns(runs[start:], (*run).readPage, AllKeys)...)
@@ -156,8 +161,15 @@ func (t *Runs) Merge(ctx context.Context) error {
 		if err := t.replaceRuns(start, len(runs), outputs); err != nil {
 			return err
 		}
+		if start == 0 {
+			t.needsFullMerge.Store(false)
+		}
 	}
 }
+
+// NeedsFullMerge reports whether a listing has passed so many tombstones that the next Merge drops all. So a client that has paid
+// for tombstones once cannot make listings pass them again and again.
+func (t *Runs) NeedsFullMerge() bool { return t.needsFullMerge.Load() }
 
 // findMergeStart returns the index of the oldest run that is no larger than all later ones together, or len(runs).
 func findMergeStart(runs []*run) int {
@@ -217,9 +229,20 @@ func (t *Runs) FindValue(key Key) ([]byte, error) {
 func (t *Runs) ListRows(keys Range, limit int, later []*Changes) ([]Row, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	inputs := iterateRuns(t.runs, t.cache.readPage, keys)
+	readStored, tombstoneCount := Merge(iterateRuns(t.runs, t.cache.readPage, keys)...), 0
+	inputs := []Iterator{func() (Row, bool, error) {
+		row, exists, err := readStored()
+		if exists && row.IsTombstone() {
+			if tombstoneCount++; tombstoneCount > maxPassedTombstones {
+				t.needsFullMerge.Store(true)
+			}
+		}
+		return row, exists, err
+	}}
 	for _, changes := range later {
-		inputs = append(inputs, changes.IterateRange(keys))
+		if changes.HasRange(keys) {
+			inputs = append(inputs, changes.IterateRange(keys))
+		}
 	}
 	return Merge(inputs...).SkipTombstones().ReadRows(limit)
 }

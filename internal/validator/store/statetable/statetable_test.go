@@ -215,3 +215,17 @@ func BenchmarkMillionRows(b *testing.B) {
 		}
 	})
 }
+
+func TestListingThatPassesManyTombstonesMakesTheNextMergeDropThem(t *testing.T) {
+	t.Parallel()
+	const rowCount, deletedCount = 8 * maxPassedTombstones, maxPassedTombstones + 1
+	table := require.Value(Open(memfs.New(), "/", nil))
+	require.NoError(t, errors.Join(table.Add(generateRows(0, rowCount, []byte{1})), table.Add(generateRows(0, deletedCount, nil))))
+	for _, step := range []struct{ start, expectedRunCount int }{{1, 2}, {0, 1}, {0, 1}} {
+		rows := require.Value(table.ListRows(Range{Start: Key{Low: uint64(step.start)}, End: MaxKey}, 1, nil))
+		requireRows(t, rows, []Row{{Key: Key{Low: deletedCount}, Value: []byte{1}}})
+		if require.NoError(t, table.Merge(t.Context())); len(table.runs) != step.expectedRunCount || table.NeedsFullMerge() {
+			t.Fatalf("a listing from row %d leaves %d runs, expected %d", step.start, len(table.runs), step.expectedRunCount)
+		}
+	}
+}
