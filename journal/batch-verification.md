@@ -32,3 +32,5 @@ signature is invalid it verifies each one in `log2(n)` batches, and the sender c
 The check is cofactored and accepts non-canonical points, as ZIP-215 requires. The 196 small-order combinations, mixed-order
 and unreduced signatures give the same result alone, in a batch and in `FindInvalid`. Registration refuses small-order keys,
 for which anyone can sign.
+
+[transfer-cpu.md](transfer-cpu.md) has the later changes: hints, shorter coefficients and larger calls.

@@ -132,6 +132,8 @@ type BlockApplied struct {
 	RoundInterval time.Duration
 	// HasTimedTurns reports that the block's protocol version measures the batcher's turn in time. Otherwise each block starts one.
 	HasTimedTurns bool
+	// HintBytes is what a broadcast adds to each transaction of its batch, under the block's protocol version.
+	HintBytes int
 	// NextLimits are those of the following block.
 	NextLimits BlockLimits
 }

@@ -147,7 +147,8 @@ func (c *Core) startBuild(transactions []QueuedTransaction, byteCount int) {
 		Transactions: transactions, Header: erasure.Header{ID: erasure.ID{Batcher: c.self.id, Sequence: c.nextSequence}},
 		Parity: c.computeParity(report.HasBacklog), hasBacklog: report.HasBacklog, byteCount: byteCount,
 	}
-	shape := erasure.Header{Length: byteCount, ShardCount: job.Parity.CountShards(byteCount)}
+	payloadBytes := min(byteCount+c.chain.head.HintBytes*len(transactions), erasure.MaxPayloadBytes)
+	shape := erasure.Header{Length: payloadBytes, ShardCount: job.Parity.CountShards(payloadBytes)}
 	shardBytes := shape.ShardCount * shape.ComputeEncodedBytes()
 	job.flight, report.RequestsAcknowledgment = c.window.openFlight(job, computeCharge(shardBytes))
 	copy(job.Header.Metadata[:], codec.Encode(&report))

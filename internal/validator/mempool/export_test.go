@@ -3,6 +3,8 @@ package mempool
 import (
 	"runtime"
 
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -22,4 +24,17 @@ func (p *Pool) IsMutexAvailable() bool {
 		runtime.Gosched()
 	}
 	return false
+}
+
+// ListReceivedItems returns the signatures that receiver would verify for a broadcast of bodies by p.
+func (p *Pool) ListReceivedItems(receiver *Pool, bodies []*protocol.Transaction) ([]signature.Item, error) {
+	_, codeword, err := p.encodeBatch(&dataplane.BuildBatch{Parity: dataplane.Parity{DeliveryRatio: 1}}, bodies)
+	if err != nil {
+		return nil, err
+	}
+	checked, err := receiver.checkBatch(&dataplane.ValidateBatch{Codeword: codeword, HashPrefix: codeword.HashPrefix})
+	if err != nil {
+		return nil, err
+	}
+	return receiver.listUnverifiedItems(checked), nil
 }

@@ -17,6 +17,14 @@ const (
 	hintPrefixBytes = 1 + 2
 )
 
+// getHintBytes returns what this validator's broadcasts add to each transaction.
+func (p *Pool) getHintBytes() int {
+	if p.config.Ledger.Head().Registry.Version.Rules().BroadcastsSignatureHints {
+		return signature.HintBytes
+	}
+	return 0
+}
+
 // encodePayload returns a payload with erasure.MaxPaddingBytes of spare capacity, and the batch of transactions at its end.
 func encodePayload(transactions []*protocol.Transaction, hasHints bool) (payload, encodedBatch []byte) {
 	encodings, batchBytes := make([][]byte, len(transactions)), 1

@@ -182,6 +182,7 @@ func (p *Pool) describeBlock(block *protocol.Block) dataplane.BlockApplied {
 		RoundInterval: p.getRoundInterval(&block.Header),
 		// Turns are timed in the versions whose round interval can change.
 		HasTimedTurns: p.config.Ledger.Head().Registry.Version.Rules().CommitsRoundInterval,
+		HintBytes:     p.getHintBytes(),
 		NextLimits: dataplane.BlockLimits{
 			ByteCount: int(min(next.Bytes, last.Bytes)), BatchCount: int(min(next.BatchCount, last.BatchCount)),
 			EntryCount: min(p.config.Ledger.GetMaxEntries(block.Header.Height+1), p.config.Ledger.GetMaxEntries(block.Header.Height+3)),

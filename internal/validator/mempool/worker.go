@@ -131,7 +131,7 @@ func listReplacements(queued []dataplane.QueuedTransaction, batch *protocol.Batc
 }
 
 func (p *Pool) encodeBatch(job *dataplane.BuildBatch, bodies []*protocol.Transaction) (*protocol.Batch, *erasure.Codeword, error) {
-	payload, encoded := encodePayload(bodies, p.config.Ledger.Head().Registry.Version.Rules().BroadcastsSignatureHints)
+	payload, encoded := encodePayload(bodies, p.getHintBytes() > 0)
 	batch, err := protocol.ParseBatch(p.network, encoded)
 	if err != nil {
 		return nil, nil, err
