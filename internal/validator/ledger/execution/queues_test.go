@@ -303,6 +303,6 @@ func TestLongCycleOfDeepQueuesSettlesInTheBlockThatCompletesIt(t *testing.T) {
 
 func TestOffsettingLeavesOutTheSmallestLowPaymentThatEndsTheDeficit(t *testing.T) {
 	f := newQueueFixture(t)
-	f.requireBlock("queued queued queued large:settled back:settled",
+	f.requireBlock("queued queued queued back:settled large:settled",
 		f.buildQueueable("small", payer, thirdAccount, 1500, low), f.buildQueueable("large", payer, payee, 5000, low), f.buildQueueable("back", payee, payer, 5000, normal))
 }
