@@ -28,7 +28,7 @@ That alone failed the crash loop's script again, whose pass had depended on the 
 
 **Test.** `TestCommitVoteResetsTheBackoffOfReturns` and `TestIgnoredReturnsDoubleTheInterval`.
 
-## Still open: failed starts delay a real return
+## Failed starts delay a real return
 
 Script: `consensus-failed-starts-delay-resumption`, by a model tester. It is a cost of ad82ed9, which made ignored returns double the interval.
 
@@ -36,8 +36,4 @@ Script: `consensus-failed-starts-delay-resumption`, by a model tester. It is a c
 
 **Cause.** The failed starts doubled its interval to 180 s, so its return suspended nothing. Its fence keeps it from voting in that period, whose extension the others wait out, for at most a minute.
 
-**Why it stays.** No fix was tried. Without the doubling by ignored returns, the crash loop's script halts again, which is worse. A return could count once the validator has kept running for some seconds, but
-faulty stake can show that too, and so can a loop with a longer life. Either would bring back that halt.
-
-**Test.** `TestReturnAfterACrashLoopEndsTheExtension` is an expected failure, which does not occur without the doubling. `TestCrashLoopDoesNotHaltASlowQuorum` passes without the doubling too, so only the two tests of the
-previous section guard it.
+**Fix.** [Tick votes](tick-votes.md) replaced the measured extension and the doubling. `TestLedgerResumesWhenAValidatorReturnsAfterFailedStarts` tests it.

@@ -24,7 +24,6 @@ Two related causes showed in the same runs:
 
 **Cost.** None measured: with a quorum that stays slow, mean intervals fell or stayed equal.
 
-**Still open: `consensus-narrow-split-waits-out-extension`.** A validator without seats sends no vote, so its peers cannot tell it from a slow one. If the missing seats would complete a quorum, the period still waits, for at most a minute.
-With 21 validators of 1% each, 2 of 60 seeds took 22 and 30 s. A message that says "no seat" would make every validator broadcast in each step.
+**A narrow split** among validators without seats still waited for up to a minute. [Tick votes](tick-votes.md) replaced these rules, and ended that.
 
-**Tests.** `TestLedgerResumesAfterASplitLastStep`, and `TestLedgerResumesAfterANarrowSplitAmongSmallValidators`, which is expected to fail.
+**Tests.** `TestLedgerResumesAfterASplitLastStep` and `TestLedgerResumesAfterANarrowSplitAmongSmallValidators`.

@@ -48,9 +48,20 @@ At first every round of version 5 was pipelined. With 2 s rounds on simulated ho
 181 committee votes a round instead of 69, and 10 s a block instead of 3. A start of the whole network also lost period 0 of four rounds instead of two. Long intervals gain nothing from the overlap,
 so it applies below 1 s. The header has the interval, so validators agree on the fence. A validator that is short of CPU time does not start on a committee quorum.
 
-**Open: saturated links at a short interval.** With 250 ms rounds on simulated hosts that take 200 µs for a packet, the interval stays about 360 ms, but a block takes about 690 ms instead of 450 ms from its build
-to its application. At 400 µs it takes 1.9 s instead of 1.3 s. The start on a committee quorum causes it: without that start the old figures return, and without the early step 1 they mostly do not.
-Starting the third round only on a lock of the first changed nothing. The CPU check does not see such a queue, so the interval must suit the links.
+**Saturated links at a short interval.** On hosts that could not carry 250 ms rounds, blocks took about twice as long as without the start on a committee quorum. There were two causes: that start,
+and the copies of votes, which any long delay turned on, so that a queue doubled its own load. Copies help only if they overtake, and a proposal that arrives before its priority shows that.
+
+32 validators on 4 simulated hosts, one seed. Cells are the **interval / time from a build to its application** in ms, by the time for a packet. "Distant" has links of 100 to 200 ms and no queue.
+
+| Rule | 200 µs | 300 µs | 400 µs | 600 µs | Distant |
+| --- | --- | --- | --- | --- | --- |
+| Before | 352 / 764 | 654 / 1411 | 964 / 2023 | 2263 / 4716 | |
+| Never start on a committee quorum | 321 / 452 | 703 / 965 | 1189 / 1679 | 2322 / 3122 | |
+| No copies of votes behind a queue | 314 / 576 | 475 / 986 | 745 / 1614 | 1929 / 4063 | 352 / 861 |
+| Also no such start behind a queue | 335 / 510 | 519 / 730 | 815 / 1116 | 1830 / 2722 | 647 / 933 |
+| **Also no such start above a delay of 400 ms** | 314 / 576 | 490 / 916 | 781 / 1356 | 1759 / 2761 | 352 / 861 |
+
+A receiver cannot tell a short queue from distance, so at 200 µs a block still takes a quarter longer than without that start. The WAN and jitter profiles are unchanged. An adaptive interval was not built.
 
 The first round of an epoch needs no exception: its seed is fixed from the middle of the epoch before.
 

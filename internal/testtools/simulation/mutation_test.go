@@ -109,6 +109,8 @@ var progressMutations = []sourceMutation{
 	{"outage_ends_ticks", "core.go", "c.current.period.maxTickWait = 0", ""},
 	{"long_periods", "suspension.go", "return computeExtension(period)", "return 0"},
 	{"return_suspends", "suspension.go", "if now < s.end {", "if false {"},
+	{"no_copies_behind_a_queue", "timing.go", " && !t.isQueueing()", ""},
+	{"less_overlap_behind_a_queue", "timing.go", " || t.isQueueing() && t.getMessageDelay() > maxPathDelay", ""},
 	{"return_limit", "suspension.go", " || now < s.nextReturnTimes[peer]", ""},
 	{"timeout_follows_lock", "stake_vote.go", "!p.timeout.isCast || isOutdated", "!p.timeout.isCast || isOutdated && false"},
 	{"resend_to_random_peer", "stake_vote.go", "c.samplePeers(r.epoch, 1)", "c.samplePeers(r.epoch, 0)"},

@@ -128,7 +128,7 @@ func (c *Core) isLastVoteDue(r *round, choice *candidate) bool {
 	}
 	var tick uint8 = lastStepTick
 	if leader := c.findLeadingCandidate(r); leader != nil && leader != choice {
-		tick = fetchTick
+		tick, delay = fetchTick, p.timers.validation*3/4
 	}
 	return c.pollTimer(p.delayUntilTick(p.firstVoteTime+delay+c.suspension.getExtension(c.now, p.Period)/2, tick))
 }

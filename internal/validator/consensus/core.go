@@ -140,6 +140,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case QuorumSilent:
 		// The outage has probably lost the proposals, and its end should not wait for ticks.
 		c.current.period.maxTickWait = 0
+		clear(c.timing.executionStarts) // Their durations would include it.
 	case BlockApplied:
 		if e.Block.Header.Height == c.current.number {
 			c.setHead(e.Block)

@@ -13,10 +13,12 @@ const (
 	// The quorum of lastStepTick shows that the votes of the earlier committee steps have arrived. That of fetchTick leaves
 	// time to fetch their leading proposal.
 	lastStepTick, fetchTick = 1, 2
-	// The quorum of selectionTick shows that the last step's votes have arrived, and the next one that the prepare votes have.
+	// The quorum of selectionTick shows that the last step's votes have arrived.
 	selectionTick = 3
-	// lastTick follows the end of the local timer. Its quorum permits the timeout vote.
-	lastTick = 5
+	// The quorum of lastTick shows that the prepare votes have arrived, and permits the timeout vote.
+	lastTick = 4
+	// tickedTimeout is enough for a phase on ordinary links.
+	tickedTimeout = time.Second
 )
 
 // Faulty stake can complete the ticks without a slow minority, so a period whose number is a power of two from firstLongPeriod
@@ -39,8 +41,9 @@ type periodTimer struct {
 	maxTickWait time.Duration
 	tickQuorum  *TickQuorum
 	// tickVote is the latest local one.
-	tickVote     *TickVote
-	tickResendAt time.Duration
+	tickVote        *TickVote
+	tickResendAt    time.Duration
+	tickResendCount int
 }
 
 // newPeriodTimer returns the timer of a period that starts at start or later.
@@ -62,8 +65,23 @@ func (t *periodTimer) resetEnd(now time.Duration) {
 	t.end = max(t.getStepStart(protocol.MaxCommitteeStep)+2*t.timers.step, max(t.start+time.Second, now)+t.timers.validation)
 }
 
-// awaitStakeQuorum gives the quorum of a stake vote its full time from now.
-func (t *periodTimer) awaitStakeQuorum(now time.Duration) { t.end = now + t.timers.stakeVote }
+// awaitValidation gives the period's first proposal its time from now.
+func (t *periodTimer) awaitValidation(now time.Duration) {
+	t.end = max(t.end, now+t.limitTimeout(now, t.timers.validation))
+}
+
+// awaitStakeQuorum gives the quorum of a stake vote its time from now.
+func (t *periodTimer) awaitStakeQuorum(now time.Duration) {
+	t.end = now + t.limitTimeout(now, t.timers.stakeVote)
+}
+
+// limitTimeout shortens a timeout that begins while ticks decide the period's length.
+func (t *periodTimer) limitTimeout(now, timeout time.Duration) time.Duration {
+	if t.tickQuorum != nil || t.tickVote != nil && now >= t.end {
+		return min(timeout, tickedTimeout)
+	}
+	return timeout
+}
 
 // delayUntilTick returns the time of an event that is due at moment, and also needs the quorum of tick.
 func (t *periodTimer) delayUntilTick(moment time.Duration, tick uint8) time.Duration {
@@ -77,7 +95,7 @@ func (t *periodTimer) delayUntilTick(moment time.Duration, tick uint8) time.Dura
 // and hasLastVote that the local validator has chosen a block in the last step.
 func (t *periodTimer) getTickTime(tick uint8, period uint32, isSelecting, hasLastVote bool) time.Duration {
 	switch {
-	case tick == lastTick || tick >= selectionTick && isSelecting && !hasLastVote:
+	case tick >= selectionTick && isSelecting && !hasLastVote:
 		return t.end
 	case period > 0:
 		return t.getStepStart(0)

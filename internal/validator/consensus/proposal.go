@@ -236,7 +236,7 @@ func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate
 	p.candidates = slices.Insert(p.candidates, index, added)
 	if len(p.candidates) == 1 {
 		// A backlog makes blocks slow to build and to validate, and another period would only start over.
-		p.end = max(p.end, c.now+p.timers.validation)
+		p.awaitValidation(c.now)
 	}
 	// The local priority crosses no link, so it is a sample only for a validator that needs no peer.
 	isRepresentative := !r.epoch.isSelf(message.Proposer) || r.epoch.isQuorum(r.epoch.self.Stake)

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -142,7 +141,7 @@ func (c *Core) advanceResend() {
 		return
 	}
 	p.resendCount++
-	c.setTimer(&p.resendAt, min(c.timing.getResendInterval()*time.Duration(1+p.resendCount/2), maxResendInterval))
+	c.setTimer(&p.resendAt, c.timing.computeResendDelay(p.resendCount))
 	var votes []Message
 	if vote, isSigned := p.commit.message.(*CommitVote); isSigned {
 		resent := *vote

@@ -15,17 +15,20 @@ func (c *Core) advanceTicks() {
 	}
 	if isResend {
 		p.tickRoute.widen()
+		p.tickResendCount++
 	} else {
-		p.tickVote = &TickVote{RoundPeriod: p.RoundPeriod, Number: number, Validator: r.epoch.self.ID}
+		p.tickResendCount, p.tickVote = 0, &TickVote{RoundPeriod: p.RoundPeriod, Number: number, Validator: r.epoch.self.ID}
 		p.tickVote.Signature = r.epoch.SignVote(p.tickVote.Digest(c.network))
 	}
-	c.setTimer(&p.tickResendAt, c.timing.getResendInterval())
+	c.setTimer(&p.tickResendAt, c.timing.computeResendDelay(p.tickResendCount))
 	vote, targets := *p.tickVote, p.tickRoute.listTargets(r.epoch, p.RoundPeriod)
-	if isResend {
-		// Faulty stake may have shown the previous quorum only to validators that are no collectors.
-		vote.IsResend, vote.Previous, targets = true, p.tickQuorum, append(targets, c.samplePeers(r.epoch, 1)...)
+	if !isResend {
+		c.sendToAggregators(r.epoch, &vote, targets...)
+		return
 	}
-	c.send(r.epoch, &vote, targets...)
+	// Faulty stake may have shown the previous quorum only to validators that are no collectors.
+	vote.IsResend, vote.Previous = true, p.tickQuorum
+	c.send(r.epoch, &vote, append(targets, c.samplePeers(r.epoch, 1)...)...)
 }
 
 // isTickDue reports whether the local validator has done its part in r's period, as far as it can before tick number.

@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const lastTick = 5
+const lastTick = 4
 
 // buildTickQuorum aggregates the votes of the validators from 1 to end-1.
 func (f *fixture) buildTickQuorum(roundPeriod consensus.RoundPeriod, number uint8, end int) *consensus.TickQuorum {
@@ -113,7 +113,7 @@ func TestResentTicksSpreadAQuorum(t *testing.T) {
 	f.receive(2, behind)
 	expectSent[*consensus.TickQuorum](f, true, "to a peer that resends a completed tick")
 	f.wait(10 * time.Second)
-	if votes := listSent[*consensus.TickVote](f); len(votes) < 2 || votes[0].Number != 2 || votes[1].Previous == nil {
+	if votes := listSent[*consensus.TickVote](f); len(votes) < 2 || votes[0].Number != 2 || votes[len(votes)-1].Previous == nil {
 		t.Errorf("tick votes are %+v, expected one for tick 2, and a resend with the quorum of tick 1", votes)
 	}
 }

@@ -160,6 +160,11 @@ func (t *timing) getResendInterval() time.Duration {
 	return min(3*t.getMessageDelay()+100*time.Millisecond, maxResendInterval)
 }
 
+// computeResendDelay returns the time until the next resend of a vote that has had resendCount.
+func (t *timing) computeResendDelay(resendCount int) time.Duration {
+	return min(t.getResendInterval()*time.Duration(1+resendCount/2), maxResendInterval)
+}
+
 // isDelayLong reports whether a message can be worth two copies. The first of several independently delayed copies arrives sooner than one.
 func (t *timing) isDelayLong() bool { return t.getMessageDelay() > jitterThreshold }
 

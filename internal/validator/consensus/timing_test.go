@@ -39,3 +39,25 @@ func TestTimeoutsGrowWhileTimersAreLate(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLateMessagesInOrderCountAsAQueue(t *testing.T) {
+	for _, test := range []struct {
+		delay                    time.Duration
+		overtakeCount            int
+		copiesVotes, isSaturated bool
+	}{
+		{100 * time.Millisecond, 0, false, false},
+		{300 * time.Millisecond, 0, false, false},
+		{500 * time.Millisecond, 2, false, true},
+		{500 * time.Millisecond, 20, true, false},
+	} {
+		measured := newTiming(250 * time.Millisecond)
+		for index := range 50 {
+			measured.addPriorityDelay(test.delay)
+			measured.addProposalOrder(index < test.overtakeCount)
+		}
+		if measured.copiesVotes() != test.copiesVotes || measured.isSaturated() != test.isSaturated {
+			t.Errorf("copiesVotes is %t and isSaturated is %t, expected %+v", measured.copiesVotes(), measured.isSaturated(), test)
+		}
+	}
+}
