@@ -29,14 +29,18 @@ func newOverlapScenario(seed uint64) Scenario {
 
 func TestEarlyPreparesShortenRoundsFromTheirActivation(t *testing.T) {
 	t.Parallel()
-	scenario := newOverlapScenario(1)
-	scenario.UsesRealCryptography, scenario.HealAt = true, 35*time.Second
-	result := runScenario(t, scenario)
-	before, after := getMeanInterval(result.Blocks[5:24]), getMeanInterval(result.Blocks[24:])
-	expectAtMost(t, "the mean interval of version 5", after, before*3/4)
-	if result.EarlyPrepareCount == 0 {
-		t.Error("no prepare vote preceded its parent's certificate")
+	const seedCount = 12 // The 19 intervals before the activation vary too much for one seed.
+	var before, after time.Duration
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		scenario := newOverlapScenario(seed)
+		scenario.UsesRealCryptography, scenario.HealAt = seed == 1, 35*time.Second
+		result := runScenario(t, scenario)
+		before, after = before+getMeanInterval(result.Blocks[5:24])/seedCount, after+getMeanInterval(result.Blocks[24:])/seedCount
+		if result.EarlyPrepareCount == 0 {
+			t.Errorf("seed %d: no prepare vote preceded its parent's certificate", seed)
+		}
 	}
+	expectAtMost(t, "the mean interval of version 5", after, before*3/4)
 }
 
 // One validator loses power after a message, at each moment around the activation, and returns within milliseconds.

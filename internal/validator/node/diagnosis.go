@@ -102,7 +102,7 @@ func (n *node) runMonitor(ctx context.Context) error {
 	return nil
 }
 
-// reportSilentQuorum tells a running core about an outage, which it would otherwise measure as a slow quorum.
+// reportSilentQuorum tells a running core about an outage, which it would otherwise take for a slow quorum.
 func (n *node) reportSilentQuorum(totalStake uint64) {
 	silentStake := min(n.transport.GetSilentStake(minOutageSilence), totalStake)
 	if !n.isGateOpen.Load() || protocol.IsStakeQuorum(totalStake-silentStake, totalStake) {
