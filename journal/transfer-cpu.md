@@ -36,7 +36,7 @@ In one run of three validators with one thread each, at 20,000/s for 70 s, the t
 | Before | 20.1 | 13.7 | 13.1 | 11.7 |
 | With hints | 14.3 | 9.4 | 8.0 | 6.6 |
 | Sums of scalars in `math/big`, reduced once | 13.7 | 7.4 | 6.5 | 5.4 |
-| Coefficients of 80 bits instead of 128 | 14.6 | 6.8 | 5.4 | 4.5 |
+| Coefficients of 80 bits instead of 128 (not kept) | 14.6 | 6.8 | 5.4 | 4.5 |
 
 **Hints.** A signature has only the y coordinate of R, and each of 2,000 validators spent 5 µs on the square root for x. The sender has computed x, so it now broadcasts it beside the batch. A receiver checks that (x, y) is
 on the curve and that x has the stated sign. Only the decompressed point passes both. Anything else falls back to the square root, so a hint changes no verdict, and nobody is trusted. The batch, its hash and the stored bytes are unchanged.
@@ -48,7 +48,8 @@ on the curve and that x has the stated sign. Only the decompressed point passes 
 - The sender finds x in a table without keys, which its own verification filled. That needed no change in the API or the queues.
 
 **80 bits.** The coefficients are secret and drawn for each call, so their length bounds an online guess, not an offline search. If 2,000 validators each got 1,000 forged batches a second for a century, the chance that
-one of them accepts one would be 2^-27. A wrong certificate needs a third of the stake to err on the same batch. `coefficientBytes` restores 128 bits, for 1 µs.
+one of them accepts one would be 2^-27. A wrong certificate needs a third of the stake to err on the same batch. **It was not kept:** commit a75adfe has it, and the totals above include its gain of 1 µs.
+That is 4% of a transfer, and no speed here may be bought with a lower security level than that of the signatures.
 
 **Gathering.** A call has a fixed cost of about 1 ms, because the library sums its buckets over all 253 bits. A worker waited 10 ms for at most four batches, and a fifth of the signature time among 2,000 validators was in calls of under
 190 signatures. It now starts one call every 25 ms, for up to twelve batches or 512 KiB, and a proposal or a build does not wait. **The small runs cannot show a gain,** because their one sender cuts large batches: the ratio of signatures to SHA-256 was

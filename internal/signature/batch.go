@@ -37,9 +37,9 @@ func VerifyTransactions(network protocol.Network, transactions []protocol.Transa
 }
 
 // VerifyBatch reports whether Verify accepts every one of items. It accepts an invalid batch with
-// probability 2^-80 in each call, whatever the sender computes. An empty batch is valid.
+// probability 2^-128 in each call, whatever the sender computes. An empty batch is valid.
 //
-// It checks that 8 * (sum(z*R) + sum(z*k*A) - sum(z*s)*B) is the identity, with a secret random 80-bit z for
+// It checks that 8 * (sum(z*R) + sum(z*k*A) - sum(z*s)*B) is the identity, with a secret random 128-bit z for
 // each signature. The terms of one key A are merged, so a repeated key costs one multiplication.
 func VerifyBatch(items []Item) bool {
 	switch len(items) {
@@ -94,9 +94,8 @@ func VerifyBatch(items []Item) bool {
 	return sum.ExpandedMultiscalarMulVartime(keyCoefficients, keys, coefficients, points).IsSmallOrder()
 }
 
-// coefficientBytes is the length of z, to which most of the time is proportional. Each call draws z after its input is fixed, so a
-// forger cannot search offline, and needs 2^80 calls. See journal/transfer-cpu.md.
-const coefficientBytes = 10
+// coefficientBytes is the length of z.
+const coefficientBytes = 16
 
 type commitmentTerm struct {
 	point       curve.EdwardsPoint
