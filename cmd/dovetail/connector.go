@@ -12,6 +12,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
@@ -79,7 +81,7 @@ func (f *connectorFlags) buildConfig() (config connector.Config, err error) {
 		return config, err
 	}
 	config.Client.FallbackURLs, config.Client.Verifier, config.Client.OnStaleRead = f.fallbackURLs, new(verify.BlockVerifier), nil
-	return config, connector.EnsureTokenFile(config.TokenFile)
+	return config, tokens.EnsureFile(config.TokenFile)
 }
 
 func (f *connectorFlags) run(command *cobra.Command) error {
@@ -92,8 +94,8 @@ func (f *connectorFlags) run(command *cobra.Command) error {
 	config.LogOutput = cli.QueueErrorOutput(command)
 	f.listen.Logger = slog.New(slog.NewTextHandler(config.LogOutput, nil))
 	if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(connector.GCPercent)
-		debug.SetMemoryLimit(connector.MemoryLimit)
+		debug.SetGCPercent(memory.GCPercent)
+		debug.SetMemoryLimit(memory.Limit)
 	}
 	server, err := connector.New(config)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -26,7 +27,7 @@ func (f *fixture) newAuditedConnector(options string) *testConnector {
 	return f.newConnectorWith(f.buildClientConfig(0, 0), f.withAuditDirectory("audit", 1))
 }
 
-// withAuditDirectory configures one of connectorCount connectors, with the audit directory name.
+// withAuditDirectory configures one of ConnectorCount connectors, with the audit directory name.
 func (f *fixture) withAuditDirectory(name string, connectorCount uint) func(*Config) {
 	return func(config *Config) {
 		config.AuditDirectory, config.ConnectorCount = filepath.Join(f.directory, name), connectorCount
@@ -83,7 +84,7 @@ func TestTokenPaysAndReadsOnlyWhatItMay(t *testing.T) {
 		require.NoError(f, limited.close())
 		log := string(require.Value(os.ReadFile(filepath.Join(f.directory, "audit", "2027-01-01.jsonl"))))
 		for _, expected := range []string{
-			fmt.Sprintf(`"event":"accepted","token":"app","transfer_id":"%s"`, limited.deriveTransferID("a")), `"event":"denied","token":"app"`, `"event":"finished","token":"sha256:`,
+			fmt.Sprintf(`"event":"accepted","token":"app","transfer_id":"%s"`, limited.ids.DeriveTransferID("a")), `"event":"denied","token":"app"`, `"event":"finished","token":"sha256:`,
 		} {
 			if !strings.Contains(log, expected) || strings.Contains(log, "of-the-connector-tests") || strings.Contains(log, "Invoice") {
 				f.Errorf("the audit log lacks %s, or has a secret or customer data:\n%s", expected, log)
@@ -144,7 +145,7 @@ func TestConnectorsTogetherStayWithinADailyLimit(t *testing.T) {
 }
 
 func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
-	offline := &Connector{config: Config{AuditDirectory: "audit", ConnectorCount: 1}}
+	offline := tokens.Settings{HasAuditDirectory: true, ConnectorCount: 1}
 	named := "token app " + testToken + " rights=pay accounts=all"
 	for text, expectedCount := range map[string]int{
 		testToken + "\r\n" + otherToken + "\r\n":      2,
@@ -156,7 +157,7 @@ func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
 		strings.Repeat("#", 40) + "\n" + named + "\n": 1,
 		named + " daily_limit=USD:1.50,JPY:100 \n":    1,
 	} {
-		if table, err := offline.parseTokens(text); err != nil || len(table) != expectedCount {
+		if table, err := offline.Parse(text); err != nil || len(table) != expectedCount {
 			t.Errorf("%q has %d tokens and error %v, expected %d", text, len(table), err, expectedCount)
 		}
 	}
@@ -181,12 +182,12 @@ func TestTokenFileIsReadAsTypedOrNamesItsFault(t *testing.T) {
 		strings.Replace(named, "=all", "=F0-9..F0-1", 1):           "ascending",
 		named + "\n" + strings.Replace(named, "p", "b", 1):         "same secret",
 	} {
-		table, err := offline.parseTokens(otherToken + "\n# a comment\n" + line + "\n")
+		table, err := offline.Parse(otherToken + "\n# a comment\n" + line + "\n")
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), testToken) || len(table) != 1 {
 			t.Errorf("%q leaves %d tokens with error %v, expected 1 and %q", line, len(table), err, expected)
 		}
 	}
-	if _, err := new(Connector).parseTokens(named + " daily_limit=USD:1"); err == nil || !strings.Contains(err.Error(), "--audit-dir") {
+	if _, err := new(tokens.Settings).Parse(named + " daily_limit=USD:1"); err == nil || !strings.Contains(err.Error(), "--audit-dir") {
 		t.Errorf("a daily limit without a directory gives %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
@@ -85,9 +86,9 @@ func TestBlockedLoggerDoesNotStopTheIndexRefresh(t *testing.T) {
 		defer payer.startServing()()
 		defer close(output)
 		payer.sendForPosition(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 0), "ACSC")
-		time.Sleep(2 * indexRefreshInterval)
+		time.Sleep(2 * lookup.IndexRefreshInterval)
 		readCount := outage.feedReadCount.Load()
-		if time.Sleep(2 * indexRefreshInterval); readCount == 0 || outage.feedReadCount.Load() == readCount {
+		if time.Sleep(2 * lookup.IndexRefreshInterval); readCount == 0 || outage.feedReadCount.Load() == readCount {
 			f.Errorf("the index made %d reads and then stopped, expected another update after the failed one", readCount)
 		}
 	})

@@ -13,7 +13,7 @@ import (
 func TestExcessIsRefusedAtOnceAndTheBudgetIsReturned(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
-		payer.budget.limit = 32 << 20
+		payer.budget.Limit = 32 << 20
 		requireRefusal := func(request *http.Request) {
 			f.Helper()
 			startTime := time.Now()
@@ -55,7 +55,7 @@ func TestExcessIsRefusedAtOnceAndTheBudgetIsReturned(t *testing.T) {
 		if received := f.getReceivedAmount(1, 1); acceptedCount < 5 || acceptedCount > 20 || int(received) != 100+500*acceptedCount {
 			f.Errorf("the payee received %d from %d batches, expected all of 5 to 20 and none of the refused one", received, acceptedCount)
 		}
-		if usedBytes := payer.budget.getUsedBytes(); usedBytes != 0 {
+		if usedBytes := payer.budget.GetUsedBytes(); usedBytes != 0 {
 			f.Errorf("%d bytes are reserved without a request or payment", usedBytes)
 		}
 	})

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -26,7 +28,7 @@ func TestUnderfundedBulkRequestEndsInThreeRounds(t *testing.T) {
 					if index == test.count-1 {
 						amount = 1
 					}
-					transaction := buildTransaction(index, formatAmount(amount, usd))
+					transaction := buildTransaction(index, amounts.Format(amount, usd))
 					if test.hasDeadline {
 						deadline := time.Now().Add(time.Hour + time.Duration(index)*time.Second).UTC().Format("15:04:05Z")
 						transaction = strings.Replace(transaction, "<ChrgBr>", fmt.Sprintf("<IntrBkSttlmDt>2027-01-01</IntrBkSttlmDt><SttlmTmReq><RjctTm>%s</RjctTm></SttlmTmReq><ChrgBr>", deadline), 1)
@@ -43,7 +45,7 @@ func TestUnderfundedBulkRequestEndsInThreeRounds(t *testing.T) {
 				}
 				heights := make(map[uint64]bool)
 				for _, text := range listElementTexts(report, "ClrSysRef") {
-					position, _ := parsePosition(text)
+					position, _ := identifiers.ParsePosition(text)
 					heights[position.Height] = true
 				}
 				if len(heights) > 3 {

@@ -5,11 +5,9 @@ import (
 	"context"
 	"encoding"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -17,14 +15,19 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lazytimeout"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 )
 
 const (
 	// defaultPaymentWait is the wait for outcomes without wait_ms.
 	defaultPaymentWait = 30 * time.Second
-	// ledgerReadTimeout bounds a request's reads of the ledger.
-	ledgerReadTimeout = 15 * time.Second
 	// initialBodyBytes is the first buffer of a body without Content-Length.
 	initialBodyBytes = 4 << 10
 	mediaTypeXML     = "application/xml"
@@ -37,7 +40,7 @@ type call struct {
 	writer  deadlineWriter
 	request *http.Request
 	// token is nil on a public route.
-	token *token
+	token *tokens.Token
 	// connector has the current tokens, for confirmToken.
 	connector *Connector
 	query     url.Values
@@ -47,7 +50,7 @@ type call struct {
 	resubmission int
 	// queueTerms has the parameters queue_until and priority.
 	queueTerms queues.Terms
-	memory     allocation
+	memory     memory.Allocation
 	// baseBytes is the part of memory that the request takes without its body.
 	baseBytes int
 }
@@ -57,18 +60,14 @@ type deadlineWriter struct{ http.ResponseWriter }
 
 func (w deadlineWriter) Write(data []byte) (int, error) {
 	// A single payment's response is shorter, and spares the timer. Only a test's writer has no deadline.
-	if len(data) > outcomeBytes {
+	if len(data) > memory.OutcomeBytes {
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(ioTimeout))
 	}
 	return w.ResponseWriter.Write(data)
 }
 
-func newProblem(code client.Code, format string, arguments ...any) *client.Problem {
-	return &client.Problem{Code: code, Detail: fmt.Sprintf(format, arguments...)}
-}
-
 func (c *call) failParameter(format string, arguments ...any) {
-	c.parameterErr = cmp.Or(c.parameterErr, error(newProblem(client.CodeInvalidRequest, format, arguments...)))
+	c.parameterErr = cmp.Or(c.parameterErr, error(problems.New(client.CodeInvalidRequest, format, arguments...)))
 }
 
 func (c *call) parseUint(name string, defaultValue, low, high uint64) uint64 {
@@ -98,10 +97,10 @@ func (c *call) parseWait(defaultValue time.Duration) time.Duration {
 
 // readSubmission returns the XML body and the wait of a request that pays.
 func (c *call) readSubmission() (body []byte, wait time.Duration, err error) {
-	c.resubmission = int(c.parseUint("resubmission", 0, 1, maxResubmissions))
+	c.resubmission = int(c.parseUint("resubmission", 0, 1, identifiers.MaxResubmissions))
 	c.parseQueueTerms()
 	if body, wait, err = c.readBodyAndWait(client.MaxRequestBytes); err == nil {
-		err = c.memory.resize(c.baseBytes + xmlExpansion*len(body))
+		err = c.memory.Resize(c.baseBytes + memory.XmlExpansion*len(body))
 	}
 	return body, wait, err
 }
@@ -114,9 +113,9 @@ func (c *call) readBodyAndWait(maxBytes int) (body []byte, wait time.Duration, e
 	// A body of unknown length doubles its buffer. The last byte of a buffer stays empty unless the body is longer.
 	for capacity := cmp.Or(int(max(c.request.ContentLength, 0)), initialBodyBytes); ; capacity = min(2*capacity, maxBytes) {
 		if capacity > maxBytes || len(body) > maxBytes {
-			return nil, 0, newProblem(client.CodeBodyTooLarge, "the body has more than %d bytes", maxBytes)
+			return nil, 0, problems.New(client.CodeBodyTooLarge, "the body has more than %d bytes", maxBytes)
 		}
-		if err := c.memory.resize(c.baseBytes + capacity); err != nil {
+		if err := c.memory.Resize(c.baseBytes + capacity); err != nil {
 			return nil, 0, err
 		}
 		body = append(make([]byte, 0, capacity+1), body...)
@@ -128,19 +127,18 @@ func (c *call) readBodyAndWait(maxBytes int) (body []byte, wait time.Duration, e
 		if errors.Is(err, io.EOF) && len(body) <= maxBytes {
 			return body, wait, c.confirmToken()
 		} else if err != nil && !errors.Is(err, io.EOF) {
-			return nil, 0, newProblem(client.CodeUnavailable, "read the body: %v", err)
+			return nil, 0, problems.New(client.CodeUnavailable, "read the body: %v", err)
 		}
 	}
 }
 
 // reserveContent charges a decrypted reference that the response will include. Its payer chose its size.
-func (c *call) reserveContent(payload *content) error {
-	return c.memory.grow(outcomeBytes + xmlExpansion*len(payload.document) + jsonExpansion*len(payload.details.Remittance))
+func (c *call) reserveContent(payload *customerdata.Content) error {
+	return c.memory.Grow(memory.OutcomeBytes + memory.XmlExpansion*len(payload.Document) + memory.JsonExpansion*len(payload.Details.Remittance))
 }
 
 func (c *call) newContext(timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx := &lazyTimeout{ctx: c.request.Context(), deadline: time.Now().Add(timeout)}
-	return ctx, ctx.cancel
+	return lazytimeout.New(c.request.Context(), timeout)
 }
 
 func (c *call) startResponse(status int, mediaType string) {
@@ -175,7 +173,7 @@ func encodeJSON(value any) []byte {
 
 func (c *call) writeProblem(problem *client.Problem) {
 	problem.Type, problem.Status = "about:blank", problem.Code.HTTPStatus()
-	if problem.Code == CodeDailyLimitExceeded {
+	if problem.Code == finality.CodeDailyLimitExceeded {
 		// Rejections of open payments can free a part of the limit before the day ends.
 		problem.Status = http.StatusTooManyRequests
 		c.writer.Header().Set("Retry-After", "60")
@@ -185,20 +183,4 @@ func (c *call) writeProblem(problem *client.Problem) {
 	}
 	problem.Title = http.StatusText(problem.Status)
 	c.writeJSON(problem.Status, client.MediaTypeProblem, problem)
-}
-
-// accessError is a token's lack of access, among errors that otherwise come from a validator.
-type accessError struct{ *client.Problem }
-
-// convertLedgerError passes on a validator's problem that is about the caller's request. Any other is about the
-// connector, such as its access key, and must not read as the caller's fault.
-func convertLedgerError(err error) error {
-	if denial, isDenial := errors.AsType[*accessError](err); isDenial {
-		return denial.Problem
-	}
-	callerCodes := []client.Code{client.CodeInvalidRequest, client.CodeNotFound, client.CodeUnknownCursor, client.CodeCutoffNotReached}
-	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && slices.Contains(callerCodes, problem.Code) {
-		return problem
-	}
-	return fmt.Errorf("read the ledger: %w", err)
 }

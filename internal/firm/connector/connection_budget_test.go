@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
@@ -29,13 +30,13 @@ func serveWithoutLedger(t *testing.T, limit int) string {
 	served := require.Value(New(Config{
 		Client: client.Config{URLs: []string{"http://127.0.0.1"}, HTTPClient: unreachable}, TokenFile: tokenFile, EncryptionKeyDirectory: directory,
 	}))
-	served.budget.limit = limit
+	served.budget.Limit = limit
 	listener := require.Value(Listen(api.ListenConfig{Address: "127.0.0.1:0"}))
 	done := make(chan error)
 	go func() { done <- served.Serve(t.Context(), listener) }()
 	t.Cleanup(func() {
 		require.NoError(t, <-done)
-		require.WaitUntil(t, "the budget is unused", func() bool { return served.budget.getUsedBytes() == 0 })
+		require.WaitUntil(t, "the budget is unused", func() bool { return served.budget.GetUsedBytes() == 0 })
 	})
 	return listener.Addr().String()
 }
@@ -64,7 +65,7 @@ func TestConnectionsWithoutATokenDoNotBlockACaller(t *testing.T) {
 			}
 			earlier := dial()
 			requireMetrics(earlier)
-			for range 2 * limit / connectionBytes {
+			for range 2 * limit / memory.ConnectionBytes {
 				// The first byte of the answer, or the end of the connection, shows that the server has charged it.
 				socket := dial()
 				_, _ = io.WriteString(socket, greeting)
@@ -92,29 +93,29 @@ func (s *hostSocket) Close() error {
 
 func TestUnreadResponsesOfOneHostEvictOnlyItsOwnConnections(t *testing.T) {
 	const responseBytes = 32 << 10
-	budget, caller := &memoryBudget{limit: 16 << 20, maxConnections: 1000}, &hostSocket{host: 1}
-	budget.trackConnection(caller, http.StateNew)
+	budget, caller := &memory.Budget{Limit: 16 << 20, MaxConnections: 1000}, &hostSocket{host: 1}
+	budget.TrackConnection(caller, http.StateNew)
 	for range 100 {
-		flooding, heldBytes := budget.getStreamBudget(&hostSocket{host: 2}), 0
+		flooding, heldBytes := budget.GetStreamBudget(&hostSocket{host: 2}), 0
 		for flooding.TryAcquire(responseBytes) {
 			heldBytes += responseBytes
 		}
-		if heldBytes != maxAnonymousBytes || caller.isClosed || budget.getUsedBytes() > budget.limit {
-			t.Fatalf("a connection holds %d bytes and all %d, and the other host's is closed: %t", heldBytes, budget.getUsedBytes(), caller.isClosed)
+		if heldBytes != memory.MaxAnonymousBytes || caller.isClosed || budget.GetUsedBytes() > budget.Limit {
+			t.Fatalf("a connection holds %d bytes and all %d, and the other host's is closed: %t", heldBytes, budget.GetUsedBytes(), caller.isClosed)
 		}
 	}
-	require.NoError(t, (&allocation{budget: budget, percent: requestPercent}).resize(budget.limit/2))
+	require.NoError(t, (&memory.Allocation{Budget: budget, Percent: memory.RequestPercent}).Resize(budget.Limit/2))
 }
 
 func TestConnectionsStayWithinTheirDescriptors(t *testing.T) {
-	budget := &memoryBudget{limit: budgetBytes, maxConnections: 4}
+	budget := &memory.Budget{Limit: memory.BudgetBytes, MaxConnections: 4}
 	var sockets []*hostSocket
 	connect := func(hasToken bool) *hostSocket {
 		socket := new(hostSocket)
-		ctx := budget.addConnectionToContext(t.Context(), socket)
-		budget.trackConnection(socket, http.StateNew)
+		ctx := budget.AddConnectionToContext(t.Context(), socket)
+		budget.TrackConnection(socket, http.StateNew)
 		if hasToken {
-			markAuthenticated(ctx)
+			memory.MarkAuthenticated(ctx)
 		}
 		sockets = append(sockets, socket)
 		return socket
@@ -126,12 +127,12 @@ func TestConnectionsStayWithinTheirDescriptors(t *testing.T) {
 	openCount := 0
 	for _, socket := range sockets {
 		if socket.isClosed {
-			budget.trackConnection(socket, http.StateClosed)
+			budget.TrackConnection(socket, http.StateClosed)
 		} else {
 			openCount++
 		}
 	}
-	if openCount != budget.maxConnections || caller.isClosed {
+	if openCount != budget.MaxConnections || caller.isClosed {
 		t.Fatalf("%d connections are open, and the one with a token is closed: %t; expected 4 and false", openCount, caller.isClosed)
 	}
 	for index, isExpectedClosed := range []bool{false, false, false, true} {
@@ -139,7 +140,7 @@ func TestConnectionsStayWithinTheirDescriptors(t *testing.T) {
 			t.Fatalf("further connection %d with a token is closed: %t, expected %t", index, isClosed, isExpectedClosed)
 		}
 	}
-	budget.trackConnection(caller, http.StateClosed)
+	budget.TrackConnection(caller, http.StateClosed)
 	if connect(true).isClosed {
 		t.Error("a connection is closed although another has ended")
 	}

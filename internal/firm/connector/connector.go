@@ -24,7 +24,15 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/sharedfeed"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
 	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
@@ -72,28 +80,30 @@ type Config struct {
 type Connector struct {
 	config   Config
 	firm     protocol.FirmID
+	ids      identifiers.Deriver
 	ledger   *client.Client
-	keyring  *keyring
+	keyring  *customerdata.Keyring
 	payer    *payer
 	feed     *sharedfeed.Reader
 	metrics  *prometheus.Registry
 	refusals *prometheus.CounterVec
-	budget   memoryBudget
+	budget   memory.Budget
 	auditLog *auditlog.Log
 	monitor  *monitor
 	logger   *slog.Logger
 
 	fileTasks []*fileTask
 
-	tokens atomic.Pointer[tokenTable]
+	tokens atomic.Pointer[tokens.Table]
 	// tokenReadStartTime is that of the first read of the token file since the last successful one, or nil.
 	tokenReadStartTime atomic.Pointer[time.Time]
 
 	// statusWorkers has maxStatusWorkers permits.
 	statusWorkers *semaphore.Weighted
 
-	references   *referenceIndex
-	routingTable atomic.Pointer[routingTable]
+	finder       *lookup.Finder
+	delivery     delivery.Reader
+	routingTable atomic.Pointer[routing.Table]
 }
 
 // New reads the files of config, and locks its audit directory until Serve returns.
@@ -102,32 +112,38 @@ func New(config Config) (_ *Connector, err error) {
 	config.Client.Expiry = cmp.Or(config.Client.Expiry, client.DefaultExpiry)
 	// A refusal by one validator would not be final, because another connector may hold the same payment.
 	config.Client.CertifyRejections = true
-	c := &Connector{config: config, firm: config.Client.Firm, metrics: prometheus.NewRegistry(), budget: memoryBudget{limit: budgetBytes}}
+	c := &Connector{config: config, firm: config.Client.Firm, ids: identifiers.Deriver{Network: config.Client.Network}, metrics: prometheus.NewRegistry(), budget: memory.Budget{Limit: memory.BudgetBytes}}
 	c.statusWorkers = semaphore.NewWeighted(maxStatusWorkers)
 	c.logger = slog.New(slog.NewTextHandler(config.LogOutput, nil))
-	if c.budget.maxConnections, err = computeMaxConnections(len(config.Client.URLs) + len(config.Client.FallbackURLs)); err != nil {
+	if c.budget.MaxConnections, err = memory.ComputeMaxConnections(len(config.Client.URLs) + len(config.Client.FallbackURLs)); err != nil {
 		return nil, err
 	}
 	if c.ledger, err = client.New(config.Client); err != nil {
 		return nil, err
 	}
-	c.keyring = newKeyring(c.ledger, &c.config)
-	c.references = newReferenceIndex(c)
+	lifetime, stop := context.WithCancel(context.Background())
 	var fallbackErr error
-	c.keyring.fallbacks, fallbackErr = newFallbackReaders(config.Client)
+	c.keyring, fallbackErr = customerdata.NewKeyring(lifetime, c.ledger, config.Client, config.EncryptionKeyDirectory)
 	c.monitor, err = newMonitor(&c.config)
-	if err = errors.Join(err, fallbackErr, c.loadTokens(), c.loadRoutingTable(), c.keyring.loadPrivateKeys()); err == nil {
+	if err = errors.Join(err, fallbackErr, c.loadTokens(), c.loadRoutingTable(), c.keyring.LoadPrivateKeys()); err == nil {
 		err = c.openAuditLog()
 	}
 	if err != nil {
+		stop()
 		c.ledger.Close()
 		return nil, err
 	}
-	for _, access := range []func() error{c.loadTokens, c.loadRoutingTable, c.keyring.loadPrivateKeys, c.auditLog.WriteSnapshot} {
+	for _, access := range []func() error{c.loadTokens, c.loadRoutingTable, c.keyring.LoadPrivateKeys, c.auditLog.WriteSnapshot} {
 		c.fileTasks = append(c.fileTasks, &fileTask{access: access, logger: c.logger})
 	}
-	c.payer = newPayer(c)
-	c.keyring.lifetime, c.feed = c.payer.lifetime, sharedfeed.NewReader(c.payer.lifetime, c.ledger)
+	c.finder = lookup.NewFinder(lifetime, lookup.Config{
+		Firm: c.firm, IDs: c.ids, Ledger: c.ledger, Keyring: c.keyring, RoutingTable: &c.routingTable, Logger: c.logger,
+		Tracker: pending.NewTracker(lifetime, c.ledger, c.firm, memory.PendingWindowBytes),
+		IsOpen:  func(id protocol.TransferID) bool { return c.payer.findOpenPayment(id) != nil },
+	})
+	c.delivery = delivery.Reader{Finder: c.finder}
+	c.payer = newPayer(lifetime, stop, c)
+	c.feed = sharedfeed.NewReader(lifetime, c.ledger)
 	c.registerMetrics()
 	return c, nil
 }
@@ -138,7 +154,7 @@ func (c *Connector) openAuditLog() (err error) {
 	} else if c.auditLog, err = auditlog.Open(vfs.OS{}, c.config.AuditDirectory); err != nil {
 		return fmt.Errorf("audit directory %s: %w", c.config.AuditDirectory, err)
 	}
-	hasDailyLimit := slices.ContainsFunc(slices.Collect(maps.Values(*c.tokens.Load())), func(limited *token) bool { return limited.dailyLimits != nil })
+	hasDailyLimit := slices.ContainsFunc(slices.Collect(maps.Values(*c.tokens.Load())), func(limited *tokens.Token) bool { return limited.DailyLimits != nil })
 	if err := c.auditLog.CheckTotals(); err != nil && hasDailyLimit {
 		return errors.Join(fmt.Errorf("audit directory %s: %w", c.config.AuditDirectory, err), c.auditLog.CloseWithoutSnapshot())
 	}
@@ -150,9 +166,7 @@ func (c *Connector) close() error {
 	c.payer.stop()
 	c.ledger.Close()
 	c.monitor.close()
-	for _, fallback := range c.keyring.fallbacks {
-		fallback.Close()
-	}
+	c.keyring.Close()
 	return c.auditLog.Close()
 }
 
@@ -176,11 +190,11 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	server := &http.Server{
 		Handler:     c.newHandler(),
 		ReadTimeout: ioTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-		ConnState: c.budget.trackConnection, ConnContext: c.budget.addConnectionToContext,
+		ConnState: c.budget.TrackConnection, ConnContext: c.budget.AddConnectionToContext,
 		BaseContext: func(net.Listener) context.Context { return c.payer.lifetime },
 		ErrorLog:    slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
 	}
-	streams := &h2server.Server{GetBudget: c.budget.getStreamBudget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.logger}
+	streams := &h2server.Server{GetBudget: c.budget.GetStreamBudget, BaseContext: c.payer.lifetime, MaxStreams: maxConnectionStreams, IOTimeout: ioTimeout, Logger: c.logger}
 	streams.Attach(server)
 	c.monitor.listener.Store(listener)
 	ctx, cancel := context.WithCancel(ctx)
@@ -190,13 +204,13 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 	for _, task := range c.fileTasks {
 		background.Go(func() { runPeriodically(ctx, reloadInterval, task.run) })
 	}
-	background.Go(func() { runPeriodically(ctx, keyRefreshInterval, c.refreshKeys) })
-	background.Go(func() { runPeriodically(ctx, monitorInterval, c.keyring.confirmKeys) })
+	background.Go(func() { runPeriodically(ctx, customerdata.KeyRefreshInterval, c.refreshKeys) })
+	background.Go(func() { runPeriodically(ctx, monitorInterval, c.keyring.ConfirmKeys) })
 	// checkLedger reports a failure.
 	background.Go(func() { runPeriodically(ctx, auditFlushInterval, func(context.Context) { _ = c.auditLog.Flush() }) })
 	background.Go(func() { runPeriodically(ctx, monitorInterval, c.checkLedger) })
 	background.Go(func() { runPeriodically(ctx, reloadInterval, c.readBalances) })
-	background.Go(func() { c.references.runRefresh(ctx) })
+	background.Go(func() { c.finder.References.RunRefresh(ctx) })
 	background.Go(func() {
 		<-ctx.Done()
 		defer c.payer.stop()
@@ -213,6 +227,14 @@ func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err erro
 		return err
 	}
 	return nil
+}
+
+func (c *Connector) loadRoutingTable() error {
+	table, err := routing.Read(c.config.RoutingTableFile, c.routingTable.Load())
+	if err == nil {
+		c.routingTable.Store(table)
+	}
+	return err
 }
 
 // runPeriodically starts run once in each interval, unless it is still running.
@@ -250,7 +272,7 @@ func (c *Connector) hasFileError() bool {
 }
 
 func (c *Connector) refreshKeys(ctx context.Context) {
-	if err := c.keyring.refresh(ctx); err != nil && ctx.Err() == nil {
+	if err := c.keyring.Refresh(ctx); err != nil && ctx.Err() == nil {
 		c.logger.Warn("reading the encryption keys failed", "error", err)
 	}
 }

@@ -7,7 +7,10 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -19,99 +22,31 @@ const (
 	pendingPollInterval = 250 * time.Millisecond
 )
 
-// ending is the certified end of a pending transfer.
-type ending struct {
-	record *client.TransferRecord
-	// voidReason is the payee's text, if it can be read.
-	voidReason string
-	// isPartial is set for a post of less than the reserved amount.
-	isPartial bool
-}
-
-// convertEnding reads the ledger only for a post whose start is not cached, and for a void with a reference.
-func (p *payer) convertEnding(ctx context.Context, record *client.TransferRecord) (*outcome, error) {
-	ended, transfer := &ending{record: record}, record.Transfer
-	if transfer.Kind == protocol.TransferPost {
-		start, err := p.tracker.ReadStart(ctx, transfer.GetPaymentKey())
-		if err != nil {
-			return nil, err
-		}
-		ended.isPartial = transfer.Amount < start.Transfer.Amount
-	} else if transfer.Kind == protocol.TransferVoid && len(transfer.Reference) > 0 {
-		payload, err := p.keyring.readContentOrNothing(ctx, transfer)
-		if err != nil {
-			return nil, err
-		}
-		ended.voidReason = payload.details.Remittance
-	}
-	return &outcome{status: record.Status, result: record.Result, position: record.Position, ending: ended}, nil
-}
-
-// readEnding returns nil while start is open.
-func (p *payer) readEnding(ctx context.Context, start pending.Start) (*outcome, error) {
-	record, err := p.tracker.ReadEnding(ctx, start)
-	if record == nil || err != nil {
-		return nil, err
-	}
-	return p.convertEnding(ctx, record)
-}
-
-// applyEnding replaces the record of a pending transfer that has ended.
-func (c *Connector) applyEnding(ctx context.Context, found *ledgerPayment) (err error) {
-	if !found.record.Status.HasEnding() {
-		return nil
-	}
-	found.start = new(pending.GetStart(found.record))
-	if found.endingOutcome, err = c.payer.readEnding(ctx, *found.start); found.endingOutcome == nil {
-		return err
-	}
-	record := *found.endingOutcome.ending.record
-	if record.Firm, record.ID = found.key.Firm, found.key.ID; pending.SettlesStart(record.Transfer) {
-		record.Transfer = pending.MergeSettlement(found.record.Transfer, record.Transfer)
-	} else {
-		record.Transfer = found.record.Transfer
-	}
-	found.record = &record
-	return nil
-}
-
-// readSealedTransfer returns the transfer whose reference has the payer's data for the movement of transfer.
-func (c *Connector) readSealedTransfer(ctx context.Context, transfer *protocol.Transfer) (*protocol.Transfer, error) {
-	if !pending.SettlesStart(transfer) {
-		return transfer, nil
-	}
-	start, err := c.payer.tracker.ReadStart(ctx, transfer.GetPaymentKey())
-	if err != nil {
-		return nil, convertLedgerError(err)
-	}
-	return start.Transfer, nil
-}
-
 // findOwnStart returns the pending transfer that the firm's payment with id has started, if result says so.
-func (p *payer) findOwnStart(id protocol.TransferID, result outcome) (_ pending.Start, isOpen bool) {
-	return pending.Start{Key: protocol.TransferKey{Firm: p.config.Client.Firm, ID: id}, Position: result.position, IsQueued: result.status == client.StatusQueued}, result.status.HasEnding()
+func (p *payer) findOwnStart(id protocol.TransferID, result finality.Outcome) (_ pending.Start, isOpen bool) {
+	return pending.Start{Key: protocol.TransferKey{Firm: p.config.Client.Firm, ID: id}, Position: result.Position, IsQueued: result.Status == client.StatusQueued}, result.Status.HasEnding()
 }
 
 // followOwnEnding is followEnding for the pending transfer that started, whose ID is id, may become.
 func (p *payer) followOwnEnding(ctx context.Context, started *payment, id protocol.TransferID) *payment {
-	return p.followEnding(ctx, started, func(result outcome) (pending.Start, bool) { return p.findOwnStart(id, result) })
+	return p.followEnding(ctx, started, func(result finality.Outcome) (pending.Start, bool) { return p.findOwnStart(id, result) })
 }
 
 // followEnding returns a payment with the outcome of started, unless selectStart returns a pending transfer for that. It then gets
 // the outcome of that transfer's ending, unless ctx ends first. A queued payment can wait for days, so only an ending that exists counts.
-func (p *payer) followEnding(ctx context.Context, started *payment, selectStart func(outcome) (pending.Start, bool)) *payment {
+func (p *payer) followEnding(ctx context.Context, started *payment, selectStart func(finality.Outcome) (pending.Start, bool)) *payment {
 	followed := &payment{done: make(chan struct{})}
-	finish := func(result outcome) {
+	finish := func(result finality.Outcome) {
 		p.mutex.Lock()
 		followed.setOutcome(result)
 		p.mutex.Unlock()
 		followed.wakeWaiters()
 	}
-	finishAfterRead := func(read func(context.Context) (*outcome, error)) {
-		ctx, cancel := p.newReadContext(ctx, 1)
+	finishAfterRead := func(read func(context.Context) (*finality.Outcome, error)) {
+		ctx, cancel := p.finder.NewReadContext(ctx, 1)
 		defer cancel()
 		if ended, err := read(ctx); err != nil {
-			finish(newFailure(client.CodeUnavailable, "read the ending: %v", err))
+			finish(finality.NewFailure(client.CodeUnavailable, "read the ending: %v", err))
 		} else {
 			finish(*cmp.Or(ended, &started.outcome))
 		}
@@ -122,10 +57,10 @@ func (p *payer) followEnding(ctx context.Context, started *payment, selectStart 
 		case !isOpen:
 			finish(started.outcome)
 		case start.IsQueued:
-			go finishAfterRead(func(ctx context.Context) (*outcome, error) { return p.readEnding(ctx, start) })
+			go finishAfterRead(func(ctx context.Context) (*finality.Outcome, error) { return p.finder.ReadEnding(ctx, start) })
 		default:
-			p.tracker.Watch(ctx, start, func(record *client.TransferRecord) {
-				go finishAfterRead(func(ctx context.Context) (*outcome, error) { return p.convertEnding(ctx, record) })
+			p.finder.Tracker.Watch(ctx, start, func(record *client.TransferRecord) {
+				go finishAfterRead(func(ctx context.Context) (*finality.Outcome, error) { return p.finder.ConvertEnding(ctx, record) })
 			})
 		}
 	}))
@@ -139,14 +74,14 @@ func (p *payer) followEnding(ctx context.Context, started *payment, selectStart 
 }
 
 // auditEnding records the ending of the firm's pending transfer that has the outcome started, once it has one.
-func (p *payer) auditEnding(key auditlog.Key, started outcome) {
+func (p *payer) auditEnding(key auditlog.Key, started finality.Outcome) {
 	if p.auditedStartCount.Add(1) > maxAuditedStarts {
 		p.auditedStartCount.Add(-1)
 		return
 	}
 	start, _ := p.findOwnStart(key.TransferID, started)
 	// The tracker's lifetime bounds the watch, and a context without an end takes no memory.
-	p.tracker.Watch(context.Background(), start, func(record *client.TransferRecord) {
+	p.finder.Tracker.Watch(context.Background(), start, func(record *client.TransferRecord) {
 		p.auditedStartCount.Add(-1)
 		var settledAmount protocol.Amount
 		if record.Status == client.StatusSettled {
@@ -157,17 +92,17 @@ func (p *payer) auditEnding(key auditlog.Key, started outcome) {
 }
 
 // waitForChange returns true once the status of found may have changed, and false if that is final, or at waitEnd.
-func (c *Connector) waitForChange(call *call, found *ledgerPayment, waitEnd time.Time) bool {
-	isOpen := found.record.Status.HasEnding()
-	if !time.Now().Before(waitEnd) || !isOpen && found.record.Status != client.StatusPending {
+func (c *Connector) waitForChange(call *call, found *lookup.Payment, waitEnd time.Time) bool {
+	isOpen := found.Record.Status.HasEnding()
+	if !time.Now().Before(waitEnd) || !isOpen && found.Record.Status != client.StatusPending {
 		return false
 	}
 	ctx, cancel := context.WithDeadline(call.request.Context(), waitEnd)
 	defer cancel()
 	changed := make(chan struct{})
 	if isOpen {
-		c.payer.tracker.Watch(ctx, *found.start, func(*client.TransferRecord) { close(changed) })
-	} else if open := c.payer.findOpenPayment(found.key.ID); open != nil {
+		c.finder.Tracker.Watch(ctx, *found.Start, func(*client.TransferRecord) { close(changed) })
+	} else if open := c.payer.findOpenPayment(found.Key.ID); open != nil {
 		changed = open.done
 	} else {
 		defer time.AfterFunc(pendingPollInterval, func() { close(changed) }).Stop()
@@ -182,10 +117,10 @@ func (c *Connector) waitForChange(call *call, found *ledgerPayment, waitEnd time
 
 // checkStatedDeadline returns a final refusal once the ledger has passed deadline, because no connector's attempt can then start. The
 // lookup that precedes each refusal reads that block or a later one.
-func (c *Connector) checkStatedDeadline(ctx context.Context, deadline protocol.Time) (refusal *outcome, denial *client.Problem) {
+func (c *Connector) checkStatedDeadline(ctx context.Context, deadline protocol.Time) (refusal *finality.Outcome, denial *client.Problem) {
 	roundInterval, err := c.payer.readRoundInterval()
 	if err != nil {
-		return new(newFailure(client.CodeUnavailable, "%v", err)), nil
+		return new(finality.NewFailure(client.CodeUnavailable, "%v", err)), nil
 	}
 	now := time.Now()
 	cause := pending.CheckDeadline(deadline, now, roundInterval)
@@ -194,8 +129,8 @@ func (c *Connector) checkStatedDeadline(ctx context.Context, deadline protocol.T
 	}
 	if now.UnixMilli() > int64(deadline) {
 		if status, err := c.ledger.GetStatus(ctx); err == nil && status.LedgerTime > deadline {
-			return newRefusal(CodeDeadlinePassed, "the deadline was %s", pending.Deadline(deadline)), nil
+			return finality.NewRefusal(finality.CodeDeadlinePassed, "the deadline was %s", pending.Deadline(deadline)), nil
 		}
 	}
-	return nil, newProblem(client.CodeInvalidRequest, "%v", cause)
+	return nil, problems.New(client.CodeInvalidRequest, "%v", cause)
 }

@@ -2,6 +2,8 @@ package connector
 
 import (
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -29,13 +31,13 @@ func (c *entryCounter) addMovement(source *client.Movement) int {
 }
 
 // numberEntries sets the EarlierCount of the entries of a page, which may start inside a proposal.
-func (c *Connector) numberEntries(call *call, movements []*movement, entries []*iso20022.Entry) error {
+func (c *Connector) numberEntries(call *call, movements []*delivery.Movement, entries []*iso20022.Entry) error {
 	var counter entryCounter
 	if len(movements) > 0 && isGovernanceMovement(movements[0].Movement) {
-		ctx, cancel := call.newContext(ledgerReadTimeout)
+		ctx, cancel := call.newContext(lookup.ReadTimeout)
 		defer cancel()
 		first := movements[0]
-		_, err := c.scanFeed(ctx, first.Position.Height, first.Position.Height, func(source *client.Movement) (bool, error) {
+		_, err := c.finder.ScanFeed(ctx, first.Position.Height, first.Position.Height, func(source *client.Movement) (bool, error) {
 			if source.Next == first.Next {
 				return false, nil
 			}

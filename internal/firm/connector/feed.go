@@ -2,14 +2,18 @@ package connector
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -50,7 +54,7 @@ func isIncomingPayment(source *client.Movement) bool {
 // feedPage has the selected movements from a cursor up to Next.
 type feedPage struct {
 	client.Checkpoint
-	movements []*movement
+	movements []*delivery.Movement
 }
 
 // readFeed returns up to limit selected movements after the call's cursor. It waits for one as long as the call asks.
@@ -61,13 +65,13 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 	if call.parameterErr != nil {
 		return nil, call.parameterErr
 	}
-	ctx, cancel := call.newContext(wait + ledgerReadTimeout)
+	ctx, cancel := call.newContext(wait + lookup.ReadTimeout)
 	defer cancel()
 	for waitEnd, scanEnd := time.Now().Add(wait), time.Now().Add(max(wait, maxScanTime)); ; {
 		query.Wait = max(time.Until(waitEnd), 0)
 		source, err := c.feed.ReadPage(ctx, query)
 		if err != nil {
-			return nil, convertLedgerError(err)
+			return nil, problems.ConvertLedgerError(err)
 		}
 		if err := call.confirmToken(); err != nil {
 			return nil, err
@@ -75,11 +79,11 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 		// An idle wait holds no page.
 		byteCount := call.baseBytes
 		for index := range source.Movements {
-			if byteCount += movementBytes; source.Movements[index].Transfer != nil {
+			if byteCount += memory.MovementBytes; source.Movements[index].Transfer != nil {
 				byteCount += len(source.Movements[index].Transfer.Reference)
 			}
 		}
-		if err := call.memory.resize(byteCount); err != nil {
+		if err := call.memory.Resize(byteCount); err != nil {
 			return nil, err
 		}
 		page, err := c.selectMovements(ctx, call, source, limit, isSelected)
@@ -89,7 +93,7 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 		if now := time.Now(); now.After(scanEnd) || (!page.HasMore && !now.Before(waitEnd)) {
 			return page, nil
 		}
-		_ = call.memory.resize(call.baseBytes)
+		_ = call.memory.Resize(call.baseBytes)
 		query.Cursor, query.Limit = page.Next, min(2*query.Limit, client.MaxPageLength)
 	}
 }
@@ -98,7 +102,7 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 const maxScanTime = 5 * time.Second
 
 func (c *Connector) selectMovements(ctx context.Context, call *call, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
-	page, outage := &feedPage{Checkpoint: source.Checkpoint}, new(lookupOutage)
+	page, outage := &feedPage{Checkpoint: source.Checkpoint}, new(delivery.LookupOutage)
 	var startKeys []protocol.TransferKey
 	for index := range source.Movements {
 		if next := &source.Movements[index]; len(startKeys) < limit && next.Transfer != nil && pending.SettlesStart(next.Transfer) && isSelected(next) {
@@ -107,21 +111,21 @@ func (c *Connector) selectMovements(ctx context.Context, call *call, source *cli
 	}
 	if len(startKeys) > 1 {
 		// This only fills the cache concurrently, and must leave time for the page.
-		prefetchContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
-		_, _ = c.payer.tracker.ReadStarts(prefetchContext, startKeys)
+		prefetchContext, cancel := context.WithTimeout(ctx, delivery.ComparisonTimeout)
+		_, _ = c.finder.Tracker.ReadStarts(prefetchContext, startKeys)
 		cancel()
 	}
 	for index := range source.Movements {
-		if !call.token.hasAccount(source.Movements[index].Account) || !isSelected(&source.Movements[index]) {
+		if !call.token.HasAccount(source.Movements[index].Account) || !isSelected(&source.Movements[index]) {
 			continue
 		}
 		if len(page.movements) == limit {
 			page.Next, page.HasMore = source.Movements[index-1].Next, true
 			break
 		}
-		selected, err := c.readMovement(ctx, &source.Movements[index], outage)
+		selected, err := c.delivery.ReadMovement(ctx, &source.Movements[index], outage)
 		if err == nil {
-			err = call.reserveContent(&selected.content)
+			err = call.reserveContent(&selected.Content)
 		} else if ctx.Err() == nil && !outage.Load() {
 			return nil, err
 		}
@@ -142,15 +146,15 @@ func (c *call) parseLimit() int {
 	return int(c.parseUint("limit", client.MaxPageLength, 1, client.MaxPageLength))
 }
 
-func (m *movement) describePayment() IncomingPayment {
+func describePayment(m *delivery.Movement) IncomingPayment {
 	transfer := m.Transfer
 	described := IncomingPayment{
 		Next: m.Next, Position: m.Position, Timestamp: m.Timestamp, TransferID: transfer.ID, Debit: transfer.Debit, Credit: transfer.Credit,
-		Currency: transfer.Currency, Amount: formatAmount(transfer.Amount, transfer.Currency), ReturnOf: transfer.ReturnOf,
-		Details: m.details, IsEncrypted: envelope.IsEnvelope(transfer.Reference), Message: string(m.document),
+		Currency: transfer.Currency, Amount: amounts.Format(transfer.Amount, transfer.Currency), ReturnOf: transfer.ReturnOf,
+		Details: m.Details, IsEncrypted: envelope.IsEnvelope(transfer.Reference), Message: string(m.Document),
 	}
-	if m.contentErr != nil {
-		described.DetailsError = m.contentErr.Error()
+	if m.ContentErr != nil {
+		described.DetailsError = m.ContentErr.Error()
 	}
 	return described
 }
@@ -162,7 +166,7 @@ func (c *Connector) servePayments(call *call, isSelected func(*client.Movement) 
 	}
 	response := IncomingPage{Next: page.Next, HasMore: page.HasMore}
 	for _, selected := range page.movements {
-		response.Payments = append(response.Payments, selected.describePayment())
+		response.Payments = append(response.Payments, describePayment(selected))
 	}
 	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
 	return nil
@@ -173,14 +177,14 @@ func (c *Connector) getIncomingPayments(call *call) error {
 }
 
 // serveDocument answers with the document of the next movements, or with 204 if there is none.
-func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client.Movement) bool, encode func([]*movement, []*iso20022.Entry) []byte) error {
+func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client.Movement) bool, encode func([]*delivery.Movement, []*iso20022.Entry) []byte) error {
 	page, err := c.readFeed(call, limit, isSelected)
 	if err != nil {
 		return err
 	}
 	entries := make([]*iso20022.Entry, len(page.movements))
-	err = c.payer.forEachWithTimeout(call.request.Context(), len(entries), func(ctx context.Context, index int) (err error) {
-		entries[index], err = c.readEntry(ctx, page.movements[index])
+	err = c.finder.ForEachWithTimeout(call.request.Context(), len(entries), func(ctx context.Context, index int) (err error) {
+		entries[index], err = c.delivery.ReadEntry(ctx, page.movements[index])
 		return err
 	})
 	if readCount := slices.Index(entries, nil); readCount > 0 {
@@ -190,7 +194,7 @@ func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client
 		err = c.numberEntries(call, page.movements, entries)
 	}
 	if err != nil {
-		return convertLedgerError(err)
+		return problems.ConvertLedgerError(err)
 	}
 	call.writer.Header().Set(HeaderNextCursor, page.Next.String())
 	if len(page.movements) == 0 {
@@ -201,34 +205,23 @@ func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client
 	return nil
 }
 
-// deriveHeader gives a message that is generated for firm the same header at every connector and on every read.
-func (c *Connector) deriveHeader(firm protocol.FirmID, creationTime time.Time, subject ...any) iso20022.Header {
-	digest := c.config.Client.Network.Digest("connector-message", fmt.Appendln(nil, firm, subject))
-	return iso20022.Header{MessageID: digest.String()[:iso20022.MaxIDLength], CreationTime: creationTime}
-}
-
-// derivePaymentHeader returns the header of the message that is generated for the payment at position.
-func (c *Connector) derivePaymentHeader(payee protocol.FirmID, creationTime time.Time, position string) iso20022.Header {
-	return c.deriveHeader(payee, creationTime, "payment", position)
-}
-
 func (c *Connector) getIncomingMessage(call *call) error {
-	return c.serveDocument(call, 1, isIncomingPayment, func(credits []*movement, entries []*iso20022.Entry) []byte {
-		if credits[0].document != nil {
-			return credits[0].document
+	return c.serveDocument(call, 1, isIncomingPayment, func(credits []*delivery.Movement, entries []*iso20022.Entry) []byte {
+		if credits[0].Document != nil {
+			return credits[0].Document
 		}
 		entry := entries[0]
-		return iso20022.EncodePayment(c.derivePaymentHeader(c.firm, entry.Time, entry.Position), entry)
+		return iso20022.EncodePayment(c.ids.DerivePaymentHeader(c.firm, entry.Time, entry.Position), entry)
 	})
 }
 
 func (c *Connector) getNotification(call *call) error {
-	return c.serveDocument(call, call.parseLimit(), func(*client.Movement) bool { return true }, func(movements []*movement, entries []*iso20022.Entry) []byte {
+	return c.serveDocument(call, call.parseLimit(), func(*client.Movement) bool { return true }, func(movements []*delivery.Movement, entries []*iso20022.Entry) []byte {
 		// Tokens with different accounts get different entries between the same cursors.
 		cursors := make([]client.Cursor, len(movements))
 		for index, notified := range movements {
 			cursors[index] = notified.Next
 		}
-		return iso20022.EncodeNotification(c.deriveHeader(c.firm, entries[len(entries)-1].Time, "notification", cursors), entries)
+		return iso20022.EncodeNotification(c.ids.DeriveHeader(c.firm, entries[len(entries)-1].Time, "notification", cursors), entries)
 	})
 }

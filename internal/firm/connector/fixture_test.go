@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022/schematest"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
@@ -30,7 +32,7 @@ const (
 	firmWithoutKey = 3
 )
 
-const testRoutingTable = RoutingTableHeader + `
+const testRoutingTable = routing.Header + `
 bic,AAAAUS33,USD,F0-0
 bic,BBBBUS33,USD,F1-0
 bic,BBBBUS33NYC,USD,F1-7
@@ -46,7 +48,7 @@ routing_number,231981435,USD,F0-1
 
 func TestMain(m *testing.M) {
 	// The compressor creates a channel on first use, which must not belong to one test's synctest bubble.
-	require.Value(encodeMessage([]byte("a")))
+	require.Value(customerdata.EncodeMessage([]byte("a")))
 	m.Run()
 }
 

@@ -10,6 +10,10 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -35,14 +39,14 @@ func (c *Connector) convertFunding(request *FundingRequest) (*instruction, error
 	case len(request.PublicReference) > maxPublicReferenceBytes:
 		return nil, fmt.Errorf("public_reference has %d bytes, expected at most %d", len(request.PublicReference), maxPublicReferenceBytes)
 	}
-	amount, err := parseJSONAmount(request.Amount, request.Currency)
+	amount, err := amounts.ParseJSON(request.Amount, request.Currency)
 	buildTransfer := protocol.NewFunding
 	if request.Kind == protocol.TransferDefunding {
 		buildTransfer = protocol.NewDefunding
 	}
-	transfer := buildTransfer(c.deriveTransferID(request.IdempotencyKey), *request.Account, request.Currency, amount, []byte(request.PublicReference))
-	payload := &content{details: iso20022.Details{Remittance: request.PublicReference}}
-	in := &instruction{transfer: transfer, fingerprint: computeFingerprint(transfer, payload), denial: checkKey(request.IdempotencyKey)}
+	transfer := buildTransfer(c.ids.DeriveTransferID(request.IdempotencyKey), *request.Account, request.Currency, amount, []byte(request.PublicReference))
+	payload := &customerdata.Content{Details: iso20022.Details{Remittance: request.PublicReference}}
+	in := &instruction{transfer: transfer, fingerprint: customerdata.ComputeFingerprint(transfer, payload), denial: checkKey(request.IdempotencyKey)}
 	return in, cmp.Or(checkKeyLength(request.IdempotencyKey), err, transfer.Validate())
 }
 
@@ -83,7 +87,7 @@ func (c *Connector) listFundings(call *call) error {
 	for _, source := range page.movements {
 		funding := Funding{
 			Next: source.Next, Position: source.Position, Timestamp: source.Timestamp, Kind: protocol.TransferFunding,
-			Account: source.Account, Currency: source.Currency, Amount: strings.TrimPrefix(formatAmount(source.Amount, source.Currency), "-"),
+			Account: source.Account, Currency: source.Currency, Amount: strings.TrimPrefix(amounts.Format(source.Amount, source.Currency), "-"),
 		}
 		if source.Amount < 0 {
 			funding.Kind = protocol.TransferDefunding
@@ -114,20 +118,20 @@ type AgentLimits struct {
 }
 
 func (c *Connector) listAgentLimits(call *call) error {
-	ctx, cancel := call.newContext(ledgerReadTimeout)
+	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
 	registry, err := c.ledger.GetRegistry(ctx)
 	if err != nil {
-		return convertLedgerError(err)
+		return problems.ConvertLedgerError(err)
 	}
 	response := AgentLimits{Height: registry.Height}
 	for _, agent := range registry.SettlementAgents {
 		if agent.Firm != c.firm {
 			continue
 		}
-		limit := AgentLimit{Currency: agent.Currency, MaxAmount: formatAmount(agent.MaxAmount, agent.Currency), DailyLimit: formatAmount(agent.DailyLimit, agent.Currency)}
+		limit := AgentLimit{Currency: agent.Currency, MaxAmount: amounts.Format(agent.MaxAmount, agent.Currency), DailyLimit: amounts.Format(agent.DailyLimit, agent.Currency)}
 		if totals, exists := registry.AgentTotals[agent.Currency]; exists {
-			limit.FundedToday, limit.DefundedToday = formatAmount(totals.Funded, agent.Currency), formatAmount(totals.Defunded, agent.Currency)
+			limit.FundedToday, limit.DefundedToday = amounts.Format(totals.Funded, agent.Currency), amounts.Format(totals.Defunded, agent.Currency)
 		}
 		response.Limits = append(response.Limits, limit)
 	}

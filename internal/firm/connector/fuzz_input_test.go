@@ -1,35 +1,11 @@
 package connector
 
 import (
-	"crypto/sha256"
 	"net/http"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
-
-// FuzzTokenFile checks that each accepted secret is a word of the file, is long enough, and has a name and a right.
-func FuzzTokenFile(f *testing.F) {
-	secret := strings.Repeat("s", minSecretLength)
-	f.Add(secret + "\n#" + secret)
-	f.Add("# comment\r\ntoken app " + secret + " rights=pay,read accounts=F0-1,F0-10..F0-19 payment_limit=USD:10.50,EUR:1 daily_limit=USD:100 # note\n")
-	offline := &Connector{config: Config{AuditDirectory: "audit", ConnectorCount: 1}}
-	f.Fuzz(func(t *testing.T, text string) {
-		table, _ := offline.parseTokens(text)
-		for _, word := range slices.DeleteFunc(strings.Fields(text), isTooShort) {
-			hash := sha256.Sum256([]byte(word))
-			if parsed := table[hash]; parsed != nil && (parsed.rights == 0 || parsed.name == "") {
-				t.Errorf("secret %q has the token %+v, expected a name and a right", word, parsed)
-			}
-			delete(table, hash)
-		}
-		if len(table) > 0 {
-			t.Errorf("%d secrets are no word of at least %d bytes", len(table), minSecretLength)
-		}
-	})
-}
 
 // FuzzTreasuryRequests checks that each accepted group and funding has only valid transfers.
 func FuzzTreasuryRequests(f *testing.F) {

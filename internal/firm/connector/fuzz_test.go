@@ -1,9 +1,15 @@
 package connector
 
 import (
+	"context"
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -12,7 +18,9 @@ import (
 
 func newOfflineConnector() *Connector {
 	offline := new(Connector)
-	offline.routingTable.Store(require.Value(parseRoutingTable([]byte(testRoutingTable))))
+	offline.finder = lookup.NewFinder(context.Background(), lookup.Config{RoutingTable: &offline.routingTable})
+	offline.delivery = delivery.Reader{Finder: offline.finder}
+	offline.routingTable.Store(require.Value(routing.Parse([]byte(testRoutingTable))))
 	return offline
 }
 
@@ -29,8 +37,8 @@ func FuzzPaymentRequest(f *testing.F) {
 		if err != nil || in.plaintext == nil {
 			return
 		}
-		decoded, err := decodeContent(in.plaintext)
-		if err != nil || decoded.details != requests[0].Details || computeFingerprint(in.transfer, decoded) != in.fingerprint {
+		decoded, err := customerdata.DecodeContent(in.plaintext)
+		if err != nil || decoded.Details != requests[0].Details || customerdata.ComputeFingerprint(in.transfer, decoded) != in.fingerprint {
 			t.Fatalf("the details %+v decode to %+v with error %v", requests[0].Details, decoded, err)
 		}
 	})
@@ -47,37 +55,26 @@ func FuzzMessage(f *testing.F) {
 			return
 		}
 		for _, transaction := range message.Transactions {
-			in := &instruction{transfer: protocol.Transfer{ID: offline.deriveMessageID(transaction.References)}, fingerprint: transaction.ComputeDigest()}
+			in := &instruction{transfer: protocol.Transfer{ID: offline.ids.DeriveMessageID(transaction.References)}, fingerprint: transaction.ComputeDigest()}
 			if transaction.Check() != nil {
 				continue
 			}
-			// A deadline in the past needs the ledger.
-			if _, end, _ := transaction.GetPeriod(); end.Element != "" || offline.completeInstruction(t.Context(), &call{token: &token{rights: bareSecretRights}}, in, message, transaction) != nil {
+			// A deadline in the past, or an instant payment, needs the ledger.
+			if _, end, _ := transaction.GetPeriod(); end.Element != "" || transaction.IsInstant() || offline.completeInstruction(t.Context(), &call{token: &tokens.Token{Rights: tokens.BareSecretRights}}, in, message, transaction) != nil {
 				continue
 			}
-			decoded, err := decodeContent(in.plaintext)
+			decoded, err := customerdata.DecodeContent(in.plaintext)
 			require.NoError(t, err)
-			require.NoError(t, offline.checkDeliveredMessage(t.Context(), &in.transfer, decoded, new(lookupOutage)))
-			require.NoError(t, offline.correctAgents(&in.transfer, decoded))
-			if computeFingerprint(in.transfer, decoded) != in.fingerprint {
-				t.Fatalf("the fingerprint of %s differs from that of its source", decoded.document)
+			require.NoError(t, offline.delivery.CheckDeliveredMessage(t.Context(), &in.transfer, decoded, new(delivery.LookupOutage)))
+			require.NoError(t, offline.delivery.CorrectAgents(&in.transfer, decoded))
+			if customerdata.ComputeFingerprint(in.transfer, decoded) != in.fingerprint {
+				t.Fatalf("the fingerprint of %s differs from that of its source", decoded.Document)
 			}
-		}
-	})
-}
-
-func FuzzDecodeContent(f *testing.F) {
-	f.Add(encodeDetails(&iso20022.Details{Remittance: "text"}))
-	f.Add(require.Value(encodeMessage([]byte(buildCreditTransfer(buildTransaction(1, "1"))))))
-	f.Add(compressor.EncodeAll([]byte(buildCreditTransfer(buildTransaction(1, "1"))+strings.Repeat(" ", 1<<20)), []byte{contentMessage}))
-	f.Fuzz(func(t *testing.T, plaintext []byte) {
-		if decoded, err := decodeContent(plaintext); err == nil && len(decoded.document) > maxMessageBytes {
-			t.Fatalf("the document has %d bytes, expected at most %d", len(decoded.document), maxMessageBytes)
 		}
 	})
 }
 
 func FuzzRoutingTable(f *testing.F) {
 	f.Add([]byte(testRoutingTable))
-	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = parseRoutingTable(data) })
+	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = routing.Parse(data) })
 }

@@ -8,28 +8,12 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/markers"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// expiredLeg is the reference of the marker that takes the ID of a leg whose group has expired. A leg's content omits the
-// expiry, and an approval is in no block, so only a position under that ID proves that no other approval settles the leg.
-type expiredLeg struct {
-	Expiry protocol.Time      `json:"group_expiry_ms"`
-	Debit  protocol.AccountID `json:"debit_account"`
-}
-
-// decodeExpiredLeg returns nil unless transfer is a marker of markExpiredLegs.
-func decodeExpiredLeg(transfer *protocol.Transfer) *expiredLeg {
-	var leg expiredLeg
-	if transfer == nil || !IsMarker(transfer) || json.Unmarshal(transfer.Reference, &leg) != nil || leg.Expiry == 0 {
-		return nil
-	}
-	return &leg
-}
-
-func newExpiryRefusal() outcome {
-	return *newRefusal(CodeGroupExpired, "the group has expired and can never settle; another attempt needs new keys")
-}
 
 func hasExpiredLeg(reports []client.Outcome) bool {
 	return slices.ContainsFunc(reports, func(report client.Outcome) bool { return report.Status == client.StatusExpired })
@@ -37,20 +21,20 @@ func hasExpiredLeg(reports []client.Outcome) bool {
 
 // markExpiredLegs succeeds once the ID of each leg that debits this firm has a position, as a marker or with other content.
 func (c *Connector) markExpiredLegs(ctx context.Context, group *protocol.Group) error {
-	var markers []protocol.Transfer
+	var transfers []protocol.Transfer
 	for _, leg := range group.Legs {
 		if leg.Debit.Firm() != c.firm {
 			continue
 		}
-		reference, err := json.Marshal(expiredLeg{Expiry: group.Expiry, Debit: leg.Debit})
+		reference, err := json.Marshal(markers.ExpiredLeg{Expiry: group.Expiry, Debit: leg.Debit})
 		if err != nil {
 			return err
 		}
-		marker := NewMarkerTransfer(c.firm)
+		marker := markers.NewTransfer(c.firm)
 		marker.ID, marker.Reference = leg.ID, reference
-		markers = append(markers, marker)
+		transfers = append(transfers, marker)
 	}
-	return c.payer.submitMarkers(ctx, markers, 0)
+	return c.payer.submitMarkers(ctx, transfers, 0)
 }
 
 func (c *Connector) findFirstOwnLeg(group *protocol.Group) int {
@@ -60,39 +44,39 @@ func (c *Connector) findFirstOwnLeg(group *protocol.Group) int {
 // answerExpiredRetry repeats the refusal of a group whose expiry and debit account have a marker. That needs no
 // signature, so the token's limits and accounts do not apply. For any other group, it returns denial.
 func (c *Connector) answerExpiredRetry(call *call, admitted *admittedGroup, denial error) error {
-	ctx, cancel := call.newContext(ledgerReadTimeout)
+	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
 	leg := &admitted.Legs[c.findFirstOwnLeg(admitted.Group)]
-	record, err := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: leg.ID})
+	record, err := c.finder.LookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: leg.ID})
 	if err != nil {
-		return convertLedgerError(err)
+		return problems.ConvertLedgerError(err)
 	}
 	if record == nil || record.Status == client.StatusPending {
 		return denial
 	}
-	if marker := decodeExpiredLeg(record.Transfer); marker == nil || *marker != (expiredLeg{Expiry: admitted.Expiry, Debit: leg.Debit}) {
+	if marker := markers.DecodeExpiredLeg(record.Transfer); marker == nil || *marker != (markers.ExpiredLeg{Expiry: admitted.Expiry, Debit: leg.Debit}) {
 		return denial
 	}
-	call.writeGroupResponse(admitted, slices.Repeat([]outcome{newExpiryRefusal()}, len(admitted.Legs)))
+	call.writeGroupResponse(admitted, slices.Repeat([]finality.Outcome{finality.NewExpiryRefusal()}, len(admitted.Legs)))
 	return nil
 }
 
 // explainGroupConflict replaces outcomes if the conflict of this firm's first leg is with a marker of markExpiredLegs.
-func (c *Connector) explainGroupConflict(ctx context.Context, group *protocol.Group, outcomes []outcome) []outcome {
+func (c *Connector) explainGroupConflict(ctx context.Context, group *protocol.Group, outcomes []finality.Outcome) []finality.Outcome {
 	index := c.findFirstOwnLeg(group)
-	if outcomes[index].code != client.CodeIDConflict {
+	if outcomes[index].Code != client.CodeIDConflict {
 		return outcomes
 	}
 	record, err := c.payer.readConflictingTransfer(ctx, group.Legs[index].ID)
 	if err != nil {
-		return slices.Repeat([]outcome{newUnsentFailure(client.CodeUnavailable, "look up the key of leg %d: %v", index, err)}, len(outcomes))
+		return slices.Repeat([]finality.Outcome{finality.NewUnsentFailure(client.CodeUnavailable, "look up the key of leg %d: %v", index, err)}, len(outcomes))
 	}
-	switch marker := decodeExpiredLeg(record.Transfer); {
+	switch marker := markers.DecodeExpiredLeg(record.Transfer); {
 	case marker == nil:
 	case marker.Expiry == group.Expiry:
-		return slices.Repeat([]outcome{newExpiryRefusal()}, len(outcomes))
+		return slices.Repeat([]finality.Outcome{finality.NewExpiryRefusal()}, len(outcomes))
 	default:
-		outcomes[index].detail = "the key belongs to an expired group with another expiry_ms; another attempt needs new keys"
+		outcomes[index].Detail = "the key belongs to an expired group with another expiry_ms; another attempt needs new keys"
 	}
 	return outcomes
 }
@@ -101,7 +85,7 @@ func (c *Connector) explainGroupConflict(ctx context.Context, group *protocol.Gr
 // behind the one that reported the conflict.
 func (p *payer) readConflictingTransfer(ctx context.Context, id protocol.TransferID) (*client.TransferRecord, error) {
 	for {
-		record, err := p.lookUpTransfer(ctx, protocol.TransferKey{Firm: p.config.Client.Firm, ID: id})
+		record, err := p.finder.LookUpTransfer(ctx, protocol.TransferKey{Firm: p.config.Client.Firm, ID: id})
 		if err != nil || record != nil && record.Status != client.StatusPending {
 			return record, err
 		}

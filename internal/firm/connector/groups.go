@@ -12,7 +12,13 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -54,14 +60,14 @@ func (c *Connector) convertGroup(request *GroupRequest) (*protocol.Group, error)
 		if leg.Debit == nil || leg.Credit == nil || leg.Currency == (protocol.Currency{}) || leg.Amount == nil {
 			return nil, fmt.Errorf("leg %d: debit_account, credit_account, currency and amount are required", index)
 		}
-		amount, err := parseJSONAmount(leg.Amount, leg.Currency)
+		amount, err := amounts.ParseJSON(leg.Amount, leg.Currency)
 		if problem := checkKey(leg.IdempotencyKey); problem != nil {
 			err = errors.New(problem.Detail)
 		}
 		if err := cmp.Or(checkKeyLength(leg.IdempotencyKey), err); err != nil {
 			return nil, fmt.Errorf("leg %d: %w", index, err)
 		}
-		group.Legs = append(group.Legs, protocol.Transfer{ID: c.deriveTransferID(leg.IdempotencyKey), Debit: *leg.Debit, Credit: *leg.Credit, Currency: leg.Currency, Amount: amount})
+		group.Legs = append(group.Legs, protocol.Transfer{ID: c.ids.DeriveTransferID(leg.IdempotencyKey), Debit: *leg.Debit, Credit: *leg.Credit, Currency: leg.Currency, Amount: amount})
 	}
 	switch {
 	case request.Expiry <= 0 || request.Expiry > protocol.Time(time.Now().Add(maxGroupLifetime).UnixMilli()):
@@ -88,28 +94,28 @@ func (c *Connector) admitGroup(call *call, needsApprovals bool) (admitted *admit
 		return nil, err
 	}
 	if admitted.Group, err = c.convertGroup(&admitted.request); err != nil {
-		return nil, newProblem(client.CodeInvalidRequest, "%v", err)
+		return nil, problems.New(client.CodeInvalidRequest, "%v", err)
 	}
 	transaction, err := admitted.BuildTransaction(c.config.Client.Network, c.firm, admitted.request.Approvals)
 	if err == nil && needsApprovals {
 		err = checkApprovers(admitted.Group, transaction)
 	}
 	if err != nil {
-		return nil, newProblem(client.CodeInvalidRequest, "%v", err)
+		return nil, problems.New(client.CodeInvalidRequest, "%v", err)
 	}
 	var instructions []*instruction
 	legIndexes := make(map[*instruction]int)
 	for index, leg := range transaction.Transfers {
 		if leg.Debit.Firm() == c.firm {
-			in := &instruction{transfer: leg, fingerprint: computeFingerprint(leg, new(content))}
+			in := &instruction{transfer: leg, fingerprint: customerdata.ComputeFingerprint(leg, new(customerdata.Content))}
 			instructions, legIndexes[in] = append(instructions, in), index
 		}
 	}
-	return admitted, c.admitInstructions(call, instructions, func(caller *token, instructions []*instruction) error {
+	return admitted, c.admitInstructions(call, instructions, func(caller *tokens.Token, instructions []*instruction) error {
 		// Signing the group again is harmless only if it has its positions.
 		for _, in := range instructions {
-			if in.payment != nil && in.payment.getOutcome().status == client.StatusPending {
-				return newProblem(client.CodeUnavailable, "token %s may not pay leg %d, and an earlier attempt with its key has no outcome yet", caller.name, legIndexes[in])
+			if in.payment != nil && in.payment.getOutcome().Status == client.StatusPending {
+				return problems.New(client.CodeUnavailable, "token %s may not pay leg %d, and an earlier attempt with its key has no outcome yet", caller.Name, legIndexes[in])
 			}
 		}
 		unsigned := slices.DeleteFunc(slices.Clone(instructions), func(in *instruction) bool { return in.payment != nil })
@@ -119,7 +125,7 @@ func (c *Connector) admitGroup(call *call, needsApprovals bool) (admitted *admit
 		}
 		err = c.auditLog.Sync(batch)
 		for _, in := range unsigned {
-			key := getAuditKey(caller.name, in.transfer.ID, in.fingerprint)
+			key := getAuditKey(caller.Name, in.transfer.ID, in.fingerprint)
 			if admitted.charged[legIndexes[in]] = key; err != nil {
 				c.auditLog.Finish(key, auditlog.Outcome{Status: client.StatusPending, Code: client.CodeUnavailable, HasNoEffect: true})
 			}
@@ -153,15 +159,15 @@ func (c *Connector) postGroupApproval(call *call) error {
 
 func (c *Connector) postGroup(call *call) error {
 	admitted, err := c.admitGroup(call, true)
-	if code := client.GetCode(err); code == CodeDailyLimitExceeded || code == client.CodeForbidden {
+	if code := client.GetCode(err); code == finality.CodeDailyLimitExceeded || code == client.CodeForbidden {
 		return c.answerExpiredRetry(call, admitted, err)
 	} else if err != nil {
 		return err
 	}
 	// Like a payment, the group outlives its request.
-	memory := &allocation{budget: &c.budget, percent: paymentPercent}
-	if err := memory.resize(ownTransactionBytes + len(admitted.Legs)*openPaymentBytes); err != nil {
-		c.finishGroup(admitted, slices.Repeat([]outcome{newUnsentFailure(client.CodeOverloaded, "%v", err)}, len(admitted.Legs)))
+	allocation := &memory.Allocation{Budget: &c.budget, Percent: memory.PaymentPercent}
+	if err := allocation.Resize(memory.OwnTransactionBytes + len(admitted.Legs)*memory.OpenPaymentBytes); err != nil {
+		c.finishGroup(admitted, slices.Repeat([]finality.Outcome{finality.NewUnsentFailure(client.CodeOverloaded, "%v", err)}, len(admitted.Legs)))
 		return err
 	}
 	legs := make([]*payment, len(admitted.Legs))
@@ -171,7 +177,7 @@ func (c *Connector) postGroup(call *call) error {
 	c.payer.openGroupCount.Add(1)
 	go func() {
 		defer c.payer.openGroupCount.Add(-1)
-		defer memory.release()
+		defer allocation.Release()
 		outcomes := c.sendGroup(admitted)
 		c.finishGroup(admitted, outcomes)
 		// In reverse, so that a caller who has the first leg's outcome has all.
@@ -184,24 +190,24 @@ func (c *Connector) postGroup(call *call) error {
 	return nil
 }
 
-func (c *call) writeGroupResponse(admitted *admittedGroup, outcomes []outcome) {
-	response := GroupResponse{Status: outcomes[0].status}
+func (c *call) writeGroupResponse(admitted *admittedGroup, outcomes []finality.Outcome) {
+	response := GroupResponse{Status: outcomes[0].Status}
 	for index, result := range outcomes {
 		if response.Status == client.StatusPending {
 			result = outcomes[0]
 		}
 		response.Legs = append(response.Legs, newPaymentResponse(admitted.request.Legs[index].IdempotencyKey, admitted.Legs[index].ID, result))
 	}
-	c.writeJSON(outcomes[0].getHTTPStatus(), client.MediaTypeJSON, response)
+	c.writeJSON(outcomes[0].GetHTTPStatus(), client.MediaTypeJSON, response)
 }
 
-func (c *Connector) finishGroup(admitted *admittedGroup, outcomes []outcome) {
+func (c *Connector) finishGroup(admitted *admittedGroup, outcomes []finality.Outcome) {
 	for index, key := range admitted.charged {
-		c.auditLog.Finish(key, outcomes[index].convertToAudit())
+		c.auditLog.Finish(key, outcomes[index].ConvertToAudit())
 	}
 }
 
-func (c *Connector) sendGroup(admitted *admittedGroup) []outcome {
+func (c *Connector) sendGroup(admitted *admittedGroup) []finality.Outcome {
 	ctx, cancel := context.WithTimeout(c.payer.lifetime, c.config.Client.Expiry+expiryMargin)
 	defer cancel()
 	reports, err := c.ledger.SendGroup(ctx, admitted.Group, admitted.request.Approvals...)
@@ -212,20 +218,20 @@ func (c *Connector) sendGroup(admitted *admittedGroup) []outcome {
 		}
 	}
 	if len(reports) == 0 || hasExpiredLeg(reports) || errors.Is(err, client.ErrOutcomeUnknown) {
-		return slices.Repeat([]outcome{newFailure(client.CodeUnavailable, "%v", err)}, len(admitted.Legs))
+		return slices.Repeat([]finality.Outcome{finality.NewFailure(client.CodeUnavailable, "%v", err)}, len(admitted.Legs))
 	}
-	outcomes := make([]outcome, len(reports))
+	outcomes := make([]finality.Outcome, len(reports))
 	for index, report := range reports {
 		switch report.Code {
 		// The validator's detail has the outcome of the other payment, whose account the caller may lack.
 		case client.CodeIDConflict:
-			outcomes[index] = *newRefusal(report.Code, "the key was used with other content")
+			outcomes[index] = *finality.NewRefusal(report.Code, "the key was used with other content")
 		case client.CodeGroupConflict:
-			outcomes[index] = *newRefusal(report.Code, "the key of another leg was used with other content")
+			outcomes[index] = *finality.NewRefusal(report.Code, "the key of another leg was used with other content")
 		case client.CodeInvalidSignature:
-			outcomes[index] = newUnsentFailure(report.Code, "%s", report.Detail)
+			outcomes[index] = finality.NewUnsentFailure(report.Code, "%s", report.Detail)
 		default:
-			outcomes[index] = convertReport(&report)
+			outcomes[index] = finality.ConvertReport(&report)
 		}
 	}
 	return c.explainGroupConflict(ctx, admitted.Group, outcomes)

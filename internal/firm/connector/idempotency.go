@@ -11,28 +11,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 )
-
-const uuidLength = 36
-
-// deriveTransferID returns a UUID key itself, and otherwise its digest.
-func (c *Connector) deriveTransferID(key string) (id protocol.TransferID) {
-	if len(key) == uuidLength && id.UnmarshalText([]byte(key)) == nil {
-		if id != (protocol.TransferID{}) && strings.EqualFold(id.String(), key) {
-			return id
-		}
-	}
-	return c.hashTransferID("key", key)
-}
-
-// hashTransferID returns a version 4 UUID, which is a valid UETR. No field may contain a zero byte, except the last.
-func (c *Connector) hashTransferID(fields ...string) protocol.TransferID {
-	digest := c.config.Client.Network.Digest("connector-id", []byte(strings.Join(fields, "\x00")))
-	id := protocol.TransferID(digest[:len(protocol.TransferID{})])
-	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
-	return id
-}
 
 func checkKeyLength(key string) error {
 	if key == "" || len(key) > MaxKeyBytes {
@@ -49,11 +29,11 @@ func checkKey(key string) *client.Problem {
 	}
 	switch {
 	case !utf8.ValidString(key) || strings.ContainsFunc(key, isInvisible):
-		return newProblem(client.CodeInvalidRequest, "idempotency_key %+.60q has invalid UTF-8, a control or format character, or a space other than U+0020", key)
+		return problems.New(client.CodeInvalidRequest, "idempotency_key %+.60q has invalid UTF-8, a control or format character, or a space other than U+0020", key)
 	case strings.TrimSpace(key) != key:
-		return newProblem(client.CodeInvalidRequest, "idempotency_key %+.60q starts or ends with a space", key)
+		return problems.New(client.CodeInvalidRequest, "idempotency_key %+.60q starts or ends with a space", key)
 	case !norm.NFC.IsNormalString(key):
-		return newProblem(client.CodeInvalidRequest, "idempotency_key %+.60q is not in Unicode's composed form (NFC)", key)
+		return problems.New(client.CodeInvalidRequest, "idempotency_key %+.60q is not in Unicode's composed form (NFC)", key)
 	}
 	return nil
 }
@@ -67,12 +47,12 @@ func applyKeyHeader(header http.Header, key *string) (denial *client.Problem, _ 
 	headerKey := strings.Trim(values[0], `"`)
 	switch {
 	case *key != "" && headerKey != "" && headerKey != *key:
-		return nil, newProblem(client.CodeInvalidRequest, "the header Idempotency-Key differs from the field idempotency_key")
+		return nil, problems.New(client.CodeInvalidRequest, "the header Idempotency-Key differs from the field idempotency_key")
 	case slices.ContainsFunc(values, func(value string) bool { return strings.Trim(value, `"`) != headerKey }):
-		denial = newProblem(client.CodeInvalidRequest, "the request has %d different Idempotency-Key headers, expected one", len(values))
+		denial = problems.New(client.CodeInvalidRequest, "the request has %d different Idempotency-Key headers, expected one", len(values))
 	// A proxy joins repeated headers with commas. Quotes and backslashes mean something else in a structured field (RFC 9651).
 	case *key == "" && (strings.ContainsAny(headerKey, `,"\`) || (values[0] != headerKey && values[0] != `"`+headerKey+`"`)):
-		denial = newProblem(client.CodeInvalidRequest, "the header Idempotency-Key is %+.60q, expected one key without a comma, quote or backslash; the field idempotency_key takes those", values[0])
+		denial = problems.New(client.CodeInvalidRequest, "the header Idempotency-Key is %+.60q, expected one key without a comma, quote or backslash; the field idempotency_key takes those", values[0])
 	}
 	if *key == "" {
 		*key = headerKey

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -14,7 +15,7 @@ import (
 // The code of commit ec07d0b made these vectors, for the network 01 02 03 00 ... 00.
 func TestKeysKeepTheirReleasedTransferIDs(t *testing.T) {
 	offline := new(Connector)
-	offline.config.Client.Network = protocol.Network{1, 2, 3}
+	offline.ids.Network = protocol.Network{1, 2, 3}
 	for key, expectedID := range map[string]string{
 		"order-4711":                             "b09a84d6-7531-4d1c-a11d-b7ec67b62c29",
 		"Order-4711":                             "bbb4f382-f88f-4fe6-b111-d3e5e6240526",
@@ -41,7 +42,7 @@ func TestKeysKeepTheirReleasedTransferIDs(t *testing.T) {
 	released := require.Value(hex.DecodeString("0100024531000c5a6fc3ab204dc3bc6c6c657200164445383933373034303034343035333230313330303000000007412026203c423e0000000931204d61696e205374000c496e766f6963652034373131"))
 	request := strings.Replace(buildPayment("order-4711", "F1-1", "12.5"), `"remittance"`, `"end_to_end_id": "E1", "remittance"`, 1)
 	in := require.Value(offline.convertRequest(parsePaymentRequest(t, request)))
-	if computeFingerprint(in.transfer, require.Value(decodeContent(released))) != in.fingerprint {
+	if customerdata.ComputeFingerprint(in.transfer, require.Value(customerdata.DecodeContent(released))) != in.fingerprint {
 		t.Error("a retry does not match the released plaintext")
 	}
 }
@@ -58,7 +59,7 @@ func TestRetryWithAnAmbiguousKeyGetsItsFirstOutcome(t *testing.T) {
 		// An earlier release signed these keys as they are.
 		for _, key := range []string{"key ", "first, second"} {
 			in := require.Value(payer.convertRequest(parsePaymentRequest(f.T, buildPayment(key, "F1-1", "1"))))
-			in.transfer.Reference = require.Value(payer.keyring.sealReference(f.Context(), in.transfer, in.plaintext))
+			in.transfer.Reference = require.Value(payer.keyring.SealReference(f.Context(), in.transfer, in.plaintext))
 			require.Value(payer.ledger.Send(f.Context(), in.transfer))
 		}
 		payer.requireResponse("/v1/payments", buildPayment("key ", "F1-1", "1"), http.StatusOK, `"settled"`)

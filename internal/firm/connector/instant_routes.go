@@ -3,30 +3,33 @@ package connector
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/instant"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/reservations"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func (c *Connector) getInstantPayment(call *call) error {
 	query := pending.Query{List: pending.ListIncomingReservations, Limit: 1, IsSelected: func(transfer *protocol.Transfer) bool {
-		return call.token.hasAccount(transfer.Credit) && instant.MayBeInstant(transfer, time.Now())
+		return call.token.HasAccount(transfer.Credit) && instant.MayBeInstant(transfer, time.Now())
 	}}
-	open, page, err := c.readOpenTransfers(call, query, func(read *movement) bool { return read.document != nil })
+	open, page, err := c.readOpenTransfers(call, query, func(read *delivery.Movement) bool { return read.Document != nil })
 	if err != nil {
 		return err
 	}
 	if call.writer.Header().Set(HeaderNextCursor, page.Next.String()); len(open) == 0 {
 		call.writer.WriteHeader(http.StatusNoContent)
 	} else {
-		call.writeBody(http.StatusOK, mediaTypeXML, open[0].document)
+		call.writeBody(http.StatusOK, mediaTypeXML, open[0].Document)
 	}
 	return nil
 }
@@ -41,11 +44,11 @@ type instantAnswer struct {
 
 // answerInstantPayments posts or voids the reservations that a pacs.002 names, and reports how each has ended.
 func (c *Connector) answerInstantPayments(call *call, message *iso20022.Message, report *iso20022.StatusReport, wait time.Duration) error {
-	if problem := call.token.checkRight(rightRead | rightAnswer); problem != nil {
+	if problem := call.token.CheckRight(tokens.RightRead | tokens.RightAnswer); problem != nil {
 		return problem
 	}
 	answers := make([]instantAnswer, len(message.Transactions))
-	err := c.payer.forEachWithTimeout(call.request.Context(), len(answers), func(ctx context.Context, index int) error {
+	err := c.finder.ForEachWithTimeout(call.request.Context(), len(answers), func(ctx context.Context, index int) error {
 		return c.convertInstantAnswer(ctx, call.token, message, message.Transactions[index], &answers[index])
 	})
 	if err != nil {
@@ -62,12 +65,12 @@ func (c *Connector) answerInstantPayments(call *call, message *iso20022.Message,
 	payments = payments[:0]
 	for _, answer := range answers {
 		if answer.in != nil {
-			payments = append(payments, c.payer.followEnding(ctx, answer.in.payment, func(result outcome) (pending.Start, bool) {
-				return answer.start, reservations.IsEndingDue(result.result)
+			payments = append(payments, c.payer.followEnding(ctx, answer.in.payment, func(result finality.Outcome) (pending.Start, bool) {
+				return answer.start, reservations.IsEndingDue(result.Result)
 			}))
 		}
 	}
-	encode := func(outcomes ...outcome) (int, string, []byte) {
+	encode := func(outcomes ...finality.Outcome) (int, string, []byte) {
 		stopFollowing()
 		statuses := make([]iso20022.TransactionStatus, len(answers))
 		for index, answer := range answers {
@@ -75,7 +78,7 @@ func (c *Connector) answerInstantPayments(call *call, message *iso20022.Message,
 				continue
 			}
 			// Without an ending, the payment is still open, also if the ledger has rejected this answer.
-			if applyOutcome(&statuses[index], outcomes[0]); outcomes[0].ending == nil {
+			if finality.ApplyOutcome(&statuses[index], outcomes[0]); outcomes[0].Ending == nil {
 				statuses[index].Code, statuses[index].Position = iso20022.StatusPending, ""
 			}
 			outcomes = outcomes[1:]
@@ -83,7 +86,7 @@ func (c *Connector) answerInstantPayments(call *call, message *iso20022.Message,
 		return http.StatusOK, mediaTypeXML, report.EncodeStatuses(newRandomHeader(), statuses)
 	}
 	if len(answers) == 1 && len(payments) == 1 {
-		c.respondAfterOutcome(call, payments[0], wait, func(result outcome) (int, string, []byte) { return encode(result) })
+		c.respondAfterOutcome(call, payments[0], wait, func(result finality.Outcome) (int, string, []byte) { return encode(result) })
 	} else {
 		call.writeBody(encode(call.waitForOutcomes(payments, wait)...))
 	}
@@ -114,7 +117,7 @@ func listInstantInstructions(answers []instantAnswer) (instructions []*instructi
 }
 
 // convertInstantAnswer completes converted. An answer that is at fault gets no code, because RJCT would read as the payment's.
-func (c *Connector) convertInstantAnswer(ctx context.Context, caller *token, message *iso20022.Message, transaction *iso20022.Transaction, converted *instantAnswer) (err error) {
+func (c *Connector) convertInstantAnswer(ctx context.Context, caller *tokens.Token, message *iso20022.Message, transaction *iso20022.Transaction, converted *instantAnswer) (err error) {
 	status := &converted.status
 	*status = transaction.NewStatus()
 	if status.Reason = transaction.Check(); status.Reason != nil {
@@ -124,53 +127,21 @@ func (c *Connector) convertInstantAnswer(ctx context.Context, caller *token, mes
 	if answer, status.Reason = instant.ReadAnswer(transaction); status.Reason != nil {
 		return nil
 	}
-	var found *ledgerPayment
-	if found, status.Reason = c.findInstantPayment(ctx, transaction); status.Reason != nil {
+	var found *lookup.Payment
+	if found, status.Reason = c.finder.FindInstantPayment(ctx, transaction); status.Reason != nil {
 		if status.Reason.IsTemporary {
 			status.Code = iso20022.StatusPending
 		}
 		return nil
 	}
-	if problem := caller.checkReservation(rightRead|rightAnswer, found.record.Transfer); problem != nil {
+	if problem := caller.CheckReservation(tokens.RightRead|tokens.RightAnswer, found.Record.Transfer); problem != nil {
 		return problem
 	}
-	if found.record.Status != client.StatusReserved || message.Envelope.IsCopy {
-		applyOutcome(status, found.getOutcome())
+	if found.Record.Status != client.StatusReserved || message.Envelope.IsCopy {
+		finality.ApplyOutcome(status, found.GetOutcome())
 		return nil
 	}
-	converted.start = *found.start
-	converted.in, err = c.convertAnswer(answer, found.record.Transfer)
+	converted.start = *found.Start
+	converted.in, err = c.convertAnswer(answer, found.Record.Transfer)
 	return err
-}
-
-// findInstantPayment returns the one payment to this firm whose key transaction states. It may have settled without a reservation.
-func (c *Connector) findInstantPayment(ctx context.Context, transaction *iso20022.Transaction) (_ *ledgerPayment, _ *iso20022.Reason) {
-	payer, isAddressed := c.findCounterparty(transaction)
-	s := &search{stated: &transaction.Original, payers: []protocol.FirmID{payer}}
-	var matches []*ledgerPayment
-	var err error
-	if !isAddressed {
-		s.payers, err = c.keyring.listFirms(ctx)
-	}
-	if err == nil {
-		keys, derivedID := c.listStatedKeys(ctx, s)
-		matches, err = c.readMatches(ctx, s, keys, derivedID)
-	}
-	matches = filterPayments(matches, func(found *ledgerPayment) bool {
-		// Only a payment that the instant route can have delivered is answered, so another firm's does not pass for it.
-		isOtherMessage := found.isOfOtherMessage(s.stated) && s.stated.UETR == ""
-		return found.description.MessageID != "" && !isOtherMessage && found.record.Transfer.Credit.Firm() == c.firm && (found.start != nil || found.record.Status == client.StatusSettled)
-	})
-	switch {
-	case errors.Is(err, errUnreadableSubject):
-		return nil, iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "%v", err)
-	case err != nil:
-		return nil, newOutageReason("look up the payment: %v", err)
-	case len(matches) > 1:
-		return nil, iso20022.NewReason(iso20022.ReasonMissingElement, "%v; give the payer as InstdAgt", errAmbiguous)
-	case len(matches) == 1:
-		return matches[0], nil
-	}
-	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived,
-		"up to height %d, no payment to this firm has these references; give its OrgnlUETR, or OrgnlTxId if it has no UETR", c.ledger.MinHeight())
 }

@@ -129,7 +129,7 @@ func TestInstantPaymentKeepsItsDeadlineAndItsAmount(t *testing.T) {
 		deadline := time.Now().Add(11 * time.Second)
 		message := buildMessage(2, deadline)
 		payer.requireStatusesAt(withoutWait, message, "PDNG")
-		reservation := require.Value(ledger.GetReservation(f.Context(), protocol.TransferKey{ID: payer.deriveTransferID(formatUETR(2))}))
+		reservation := require.Value(ledger.GetReservation(f.Context(), protocol.TransferKey{ID: payer.ids.DeriveTransferID(formatUETR(2))}))
 		if int64(reservation.ReserveUntil) != deadline.UnixMilli() {
 			f.Errorf("reserve_until is %d, expected the message's %d", reservation.ReserveUntil, deadline.UnixMilli())
 		}

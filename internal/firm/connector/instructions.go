@@ -10,6 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -18,9 +24,9 @@ import (
 type instruction struct {
 	transfer    protocol.Transfer // without its reference, until that is sealed
 	plaintext   []byte
-	fingerprint fingerprint
+	fingerprint customerdata.Fingerprint
 	// refusal, unless nil, is the outcome if this content has no position. Only transfer.ID and fingerprint are then valid.
-	refusal *outcome
+	refusal *finality.Outcome
 	// denial, unless nil, refuses the whole request if this content has no position.
 	denial *client.Problem
 	// hasDebit is set once transfer has its debit account and its amount, also with a refusal.
@@ -42,7 +48,7 @@ type instruction struct {
 // startInstructions returns a payment for each instruction, or starts none.
 func (c *Connector) startInstructions(call *call, instructions []*instruction) ([]*payment, error) {
 	var admitted *admission
-	err := c.admitInstructions(call, instructions, func(caller *token, instructions []*instruction) (err error) {
+	err := c.admitInstructions(call, instructions, func(caller *tokens.Token, instructions []*instruction) (err error) {
 		admitted, err = c.payer.startPayments(caller, instructions)
 		return err
 	})
@@ -56,32 +62,32 @@ func (c *Connector) startInstructions(call *call, instructions []*instruction) (
 	for index, in := range instructions {
 		payments[index] = in.payment
 	}
-	_ = call.memory.resize(min(call.memory.byteCount, call.baseBytes+len(payments)*outcomeBytes))
+	_ = call.memory.Resize(min(call.memory.ByteCount, call.baseBytes+len(payments)*memory.OutcomeBytes))
 	return payments, nil
 }
 
 // admitInstructions is the only path from a request to a signature. It applies the call's token, and answers the instructions that must not be signed. start charges and
 // starts those without a payment, or none of them.
-func (c *Connector) admitInstructions(call *call, instructions []*instruction, start func(*token, []*instruction) error) error {
+func (c *Connector) admitInstructions(call *call, instructions []*instruction, start func(*tokens.Token, []*instruction) error) error {
 	// Without a known height, the retry of an old payment would count against the limit.
-	if call.token.dailyLimits != nil && c.ledger.MinHeight() == 0 {
+	if call.token.DailyLimits != nil && c.ledger.MinHeight() == 0 {
 		if err := c.waitForFirstHeight(call); err != nil {
 			return fmt.Errorf("a daily_limit needs the ledger's height, which no validator has shown since the start: %w", err)
 		}
 	}
-	ctx, cancel := c.payer.newReadContext(call.request.Context(), len(instructions))
+	ctx, cancel := c.finder.NewReadContext(call.request.Context(), len(instructions))
 	defer cancel()
 	err := forEachInstruction(ctx, instructions, func(ctx context.Context, index int, in *instruction) error {
 		err := c.prepareInstruction(ctx, call, in)
 		if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && len(instructions) > 1 {
-			return newProblem(problem.Code, "payment %d: %s", index, problem.Detail)
+			return problems.New(problem.Code, "payment %d: %s", index, problem.Detail)
 		}
 		return err
 	})
 	if err = cmp.Or(err, call.confirmToken()); err != nil {
 		return err
 	}
-	if err = start(call.token, instructions); client.GetCode(err) != CodeDailyLimitExceeded {
+	if err = start(call.token, instructions); client.GetCode(err) != finality.CodeDailyLimitExceeded {
 		return err
 	}
 	// Retries of payments that have a position need none of the limit.
@@ -100,9 +106,9 @@ func (c *Connector) admitInstructions(call *call, instructions []*instruction, s
 // minFirstHeightWait lets a request with wait_ms=0 read the status of a reachable validator.
 const minFirstHeightWait = 2 * time.Second
 
-// waitForFirstHeight reads a validator's status, with retries for the call's wait_ms, from minFirstHeightWait to ledgerReadTimeout.
+// waitForFirstHeight reads a validator's status, with retries for the call's wait_ms, from minFirstHeightWait to ReadTimeout.
 func (c *Connector) waitForFirstHeight(call *call) error {
-	ctx, cancel := call.newContext(min(max(call.parseWait(defaultPaymentWait), minFirstHeightWait), ledgerReadTimeout))
+	ctx, cancel := call.newContext(min(max(call.parseWait(defaultPaymentWait), minFirstHeightWait), lookup.ReadTimeout))
 	defer cancel()
 	for {
 		_, err := c.ledger.GetStatus(ctx)
@@ -123,7 +129,7 @@ func forEachInstruction(ctx context.Context, instructions []*instruction, visit 
 		return visit(ctx, 0, instructions[0])
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	workerCount := min(maxConcurrentLookups, len(instructions)/8+1)
+	workerCount := min(lookup.MaxConcurrentLookups, len(instructions)/8+1)
 	for worker := range workerCount {
 		group.Go(func() error {
 			for index := worker; index < len(instructions); index += workerCount {
@@ -151,7 +157,7 @@ func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *inst
 		in.plaintext = nil
 		return nil
 	}
-	in.denial = cmp.Or(in.denial, call.token.checkInstruction(in))
+	in.denial = cmp.Or(in.denial, checkInstruction(call.token, in))
 	if in.denial == nil && in.statedDeadline != 0 {
 		in.refusal, in.denial = c.checkStatedDeadline(ctx, in.statedDeadline)
 	}
@@ -168,7 +174,7 @@ func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *inst
 	case in.denial != nil:
 		return cmp.Or(err, error(in.denial))
 	case err != nil:
-		in.payment = newFinishedPayment(newFailure(client.CodeUnavailable, "%v", err))
+		in.payment = newFinishedPayment(finality.NewFailure(client.CodeUnavailable, "%v", err))
 	default:
 		in.payment = newFinishedPayment(*in.refusal)
 	}
@@ -176,23 +182,23 @@ func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *inst
 }
 
 // sealInstruction encrypts the reference of in, or returns why it cannot.
-func (c *Connector) sealInstruction(ctx context.Context, in *instruction) *outcome {
+func (c *Connector) sealInstruction(ctx context.Context, in *instruction) *finality.Outcome {
 	// One invalid transfer would invalidate the transaction that it shares with others.
 	err := in.transfer.Validate()
 	if err != nil {
-		return newRefusal(client.CodeInvalidRequest, "%v", err)
+		return finality.NewRefusal(client.CodeInvalidRequest, "%v", err)
 	}
 	if in.plaintext != nil {
-		in.transfer.Reference, err = c.keyring.sealReference(ctx, in.transfer, in.plaintext)
+		in.transfer.Reference, err = c.keyring.SealReference(ctx, in.transfer, in.plaintext)
 	}
 	if err == nil {
 		return nil
 	}
-	failure := newFailure(client.CodeUnavailable, "%v", err)
-	if errors.Is(err, errNoPayerKey) {
-		failure.code, failure.reason = CodeNoEncryptionKey, iso20022.ReasonDebtorNotRegistered
-	} else if errors.Is(err, errNoPayeeKey) {
-		failure.code = CodeNoEncryptionKey
+	failure := finality.NewFailure(client.CodeUnavailable, "%v", err)
+	if errors.Is(err, customerdata.ErrNoPayerKey) {
+		failure.Code, failure.Reason = finality.CodeNoEncryptionKey, iso20022.ReasonDebtorNotRegistered
+	} else if errors.Is(err, customerdata.ErrNoPayeeKey) {
+		failure.Code = finality.CodeNoEncryptionKey
 	}
 	return &failure
 }
@@ -204,9 +210,9 @@ func (p *payer) findFirstAttempt(ctx context.Context, in *instruction) (*payment
 	}
 	first, isFound := p.readFirstOutcome(ctx, in.transfer.ID, in.fingerprint)
 	switch {
-	case first.code == client.CodeUnavailable:
-		return nil, errors.New(first.detail)
-	case !isFound, first.code == client.CodeIDConflict:
+	case first.Code == client.CodeUnavailable:
+		return nil, errors.New(first.Detail)
+	case !isFound, first.Code == client.CodeIDConflict:
 		return nil, nil
 	}
 	return newFinishedPayment(first), nil

@@ -45,7 +45,7 @@ func TestRejectedListShortensAPageThatExceedsTheBudget(t *testing.T) {
 		}
 		payer := f.newConnector(0)
 		payer.requireResponse("/v1/iso20022", buildCreditTransfer(transactions...), http.StatusOK, "AM04")
-		payer.budget.limit = 16 << 20
+		payer.budget.Limit = 16 << 20
 		listedCount := 0
 		for page := (RejectedPage{HasMore: true}); page.HasMore; listedCount += len(page.Payments) {
 			page = decodeJSON[RejectedPage](payer.requireResponse("/v1/rejected?cursor="+page.Next.String(), "", http.StatusOK))

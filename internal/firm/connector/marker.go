@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/markers"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -26,21 +27,6 @@ func (p *payer) readMarkerTimeout() (time.Duration, error) {
 	return max(minMarkerTimeout, 2*interval+markerTimeoutMargin), err
 }
 
-// NewMarkerTransfer returns a transfer without its ID that takes a position, and can move no money: it is between the
-// two last account numbers of firm, in ISO 4217's code for "no currency involved". Payment files use it too.
-func NewMarkerTransfer(firm protocol.FirmID) protocol.Transfer {
-	return protocol.Transfer{
-		Debit: protocol.NewAccountID(firm, protocol.MaxAccountNumber), Credit: protocol.NewAccountID(firm, protocol.MaxAccountNumber-1),
-		Currency: protocol.Currency{'X', 'X', 'X'}, Amount: 1,
-	}
-}
-
-// IsMarker reports whether transfer is from NewMarkerTransfer, and so is no payment.
-func IsMarker(transfer *protocol.Transfer) bool {
-	expected := NewMarkerTransfer(transfer.Debit.Firm())
-	return transfer.Debit == expected.Debit && transfer.Credit == expected.Credit && transfer.Currency == expected.Currency
-}
-
 // markersPerTransaction is within the limits of a transaction's transfers and bytes.
 const markersPerTransaction = 512
 
@@ -48,18 +34,18 @@ const markersPerTransaction = 512
 func (p *payer) certifyMarkers(ctx context.Context, ids []protocol.TransferID, timeout time.Duration, deadline protocol.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	markers := make([]protocol.Transfer, len(ids))
+	transfers := make([]protocol.Transfer, len(ids))
 	for index, id := range ids {
-		markers[index] = NewMarkerTransfer(p.config.Client.Firm)
-		markers[index].ID = id
+		transfers[index] = markers.NewTransfer(p.config.Client.Firm)
+		transfers[index].ID = id
 	}
-	return p.submitMarkers(ctx, markers, deadline)
+	return p.submitMarkers(ctx, transfers, deadline)
 }
 
-// submitMarkers succeeds once the ID of each marker has a position, with any content.
-func (p *payer) submitMarkers(ctx context.Context, markers []protocol.Transfer, deadline protocol.Time) error {
+// submitMarkers succeeds once the ID of each of transfers, which are markers, has a position, with any content.
+func (p *payer) submitMarkers(ctx context.Context, transfers []protocol.Transfer, deadline protocol.Time) error {
 	var transactions []*protocol.Transaction
-	for chunk := range slices.Chunk(markers, markersPerTransaction) {
+	for chunk := range slices.Chunk(transfers, markersPerTransaction) {
 		transaction, err := p.ledger.SignWithDeadline(deadline, chunk...)
 		if err != nil {
 			return err

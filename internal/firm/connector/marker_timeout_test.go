@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
@@ -18,7 +19,7 @@ func TestResubmissionSettlesAtLongRoundIntervals(t *testing.T) {
 			spec.Parameters.RoundIntervalMillis = uint32(interval.Milliseconds())
 			runFixtureWithSpec(t, spec, func(f *fixture) {
 				const target = "/v1/iso20022?wait_ms=60000"
-				payer, message := f.newConnector(0), buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd)))
+				payer, message := f.newConnector(0), buildCreditTransfer(buildTransaction(1, amounts.Format(devnet.InitialBalance+100, usd)))
 				payer.requireStatusesAt(target, message, "RJCT AM04")
 				payer.requireStatusesAt(target, message, "RJCT AM04")
 				// The second request arrives after the first one's marker, and so waits for two blocks.

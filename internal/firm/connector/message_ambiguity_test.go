@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -66,8 +67,8 @@ func TestMessageWithASecondAmountIsNeitherPaidNorDelivered(t *testing.T) {
 		payer.requireStatuses(editMessage(buildInstitutionTransfer(1, buildAgent("Cdtr", "<BICFI>BBBBUS33</BICFI>")), "<PmtId>", "<UndrlygFICdtTrf>"+amount+"</UndrlygFICdtTrf><PmtId>"), "RJCT FF01")
 		for index, hidden := range []string{"<Other>" + amount + "</Other>", "<SplmtryData><Envlp>" + buildTransaction(9, "1000000") + "</Envlp></SplmtryData>"} {
 			document := editMessage(buildCreditTransfer(buildTransaction(index, "1")), "</GrpHdr>", hidden+"</GrpHdr>")
-			transfer := protocol.Transfer{ID: payer.deriveTransferID(formatUETR(index)), Debit: protocol.NewAccountID(0, 0), Credit: protocol.NewAccountID(1, 0), Currency: devnet.Currency, Amount: 100}
-			transfer.Reference = require.Value(payer.keyring.sealReference(f.Context(), transfer, require.Value(encodeMessage([]byte(document)))))
+			transfer := protocol.Transfer{ID: payer.ids.DeriveTransferID(formatUETR(index)), Debit: protocol.NewAccountID(0, 0), Credit: protocol.NewAccountID(1, 0), Currency: devnet.Currency, Amount: 100}
+			transfer.Reference = require.Value(payer.keyring.SealReference(f.Context(), transfer, require.Value(customerdata.EncodeMessage([]byte(document)))))
 			require.Value(payer.ledger.Send(f.Context(), transfer))
 		}
 		time.Sleep(time.Second)

@@ -7,28 +7,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/instant"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
-	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// deriveMessageID returns the transfer ID of the transaction with references.
-func (c *Connector) deriveMessageID(references iso20022.References) (id protocol.TransferID) {
-	isReturn := references.GetKind() == iso20022.KindReturn
-	switch {
-	case isReturn && references.TransactionID != "":
-		return c.hashTransferID("return-id", references.TransactionID)
-	case isReturn:
-		return c.hashTransferID("return-message", references.MessageID, references.UETR, references.EndToEndID)
-	case id.UnmarshalText([]byte(references.UETR)) == nil:
-		return id
-	case references.TransactionID != "":
-		return c.hashTransferID("transaction-id", references.TransactionID)
-	}
-	return c.hashTransferID("message", references.MessageID, references.InstructionID, references.EndToEndID)
-}
 
 // hasUniqueKey reports whether the key of a transaction with references is unique in the firm by the standard.
 func hasUniqueKey(references *iso20022.References) bool {
@@ -74,38 +60,18 @@ func checkIdentification(message *iso20022.Message, references *iso20022.Referen
 	return nil
 }
 
-// parseSettlementAmount also accepts the forms of xs:decimal that JSON does not have: "+1", "1." and ".5".
-func parseSettlementAmount(transaction *iso20022.Transaction) (currency protocol.Currency, _ protocol.Amount, _ *iso20022.Reason) {
-	_ = currency.UnmarshalText([]byte(transaction.Currency)) // The zero currency is not known.
-	if _, isKnown := money.GetExponent(currency); !isKnown {
-		return currency, 0, iso20022.NewReason(iso20022.ReasonCurrencyNotAllowed, "currency %.8q has no minor unit in ISO 4217", transaction.Currency)
-	}
-	text := strings.TrimSuffix("0"+strings.TrimPrefix(transaction.Amount, "+"), ".")
-	if strings.Trim(text, "0.") == "" {
-		return currency, 0, iso20022.NewReason(iso20022.ReasonZeroAmount, "the amount is zero")
-	}
-	if integer, _, _ := strings.Cut(text, "."); len(integer) > 1 {
-		text = text[1:]
-	}
-	amount, err := parseAmount(text, currency)
-	if err != nil {
-		return currency, 0, iso20022.NewReason(iso20022.ReasonInvalidAmount, "%v", err)
-	}
-	return currency, amount, nil
-}
-
 // completeInstruction makes in the payment of a credit transfer or a return, or returns why it cannot.
 func (c *Connector) completeInstruction(ctx context.Context, call *call, in *instruction, message *iso20022.Message, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
 	if reason = cmp.Or(transaction.Check(), checkIdentification(message, &transaction.References)); reason != nil {
 		return reason
 	}
-	if in.transfer.Currency, in.transfer.Amount, reason = parseSettlementAmount(transaction); reason != nil {
+	if in.transfer.Currency, in.transfer.Amount, reason = amounts.ParseSettlement(transaction); reason != nil {
 		return reason
 	}
 	var err error
-	if in.plaintext, err = encodeMessage(transaction.ExtractDocument()); err != nil {
+	if in.plaintext, err = customerdata.EncodeMessage(transaction.ExtractDocument()); err != nil {
 		reason = iso20022.NewReason(iso20022.ReasonInvalidFormat, "%v", err)
-		reason.IsTemporary = !isTooLargeInEveryForm(transaction)
+		reason.IsTemporary = !customerdata.IsTooLargeInEveryForm(transaction)
 		return reason
 	}
 	if reason = c.applyPeriod(ctx, in, transaction); reason != nil {
@@ -153,14 +119,14 @@ func (c *Connector) checkSender(account protocol.AccountID) *iso20022.Reason {
 
 func (c *Connector) resolveAccounts(in *instruction, transaction *iso20022.Transaction) (reason *iso20022.Reason) {
 	table, transfer := c.routingTable.Load(), &in.transfer
-	if transfer.Debit, reason = table.resolveAccount(transaction.GetSender(), transfer.Currency, iso20022.ReasonInvalidDebtorBank); reason != nil {
+	if transfer.Debit, reason = table.ResolveAccount(transaction.GetSender(), transfer.Currency, iso20022.ReasonInvalidDebtorBank); reason != nil {
 		return reason
 	}
 	if reason = c.checkSender(transfer.Debit); reason != nil {
 		return reason
 	}
 	in.hasDebit = true
-	if transfer.Credit, reason = table.resolveAccount(transaction.GetReceiver(), transfer.Currency, iso20022.ReasonInvalidCreditorBank); reason != nil {
+	if transfer.Credit, reason = table.ResolveAccount(transaction.GetReceiver(), transfer.Currency, iso20022.ReasonInvalidCreditorBank); reason != nil {
 		return reason
 	}
 	if transfer.Credit == transfer.Debit {
@@ -174,8 +140,8 @@ func (c *Connector) applyMessageTerms(ctx context.Context, in *instruction, tran
 	var isAnswered bool
 	var err error
 	if transaction.IsInstant() {
-		if isAnswered, err = c.keyring.answersInstantPayments(ctx, in.transfer.Credit.Firm()); err != nil {
-			return newOutageReason("read whether the payee answers instant payments: %v", err)
+		if isAnswered, err = c.keyring.AnswersInstantPayments(ctx, in.transfer.Credit.Firm()); err != nil {
+			return finality.NewOutageReason("read whether the payee answers instant payments: %v", err)
 		}
 	}
 	if !isAnswered && terms.QueueUntil == 0 {
@@ -184,18 +150,12 @@ func (c *Connector) applyMessageTerms(ctx context.Context, in *instruction, tran
 	roundInterval, err := c.payer.readRoundInterval()
 	switch {
 	case err != nil:
-		return newOutageReason("%v", err)
+		return finality.NewOutageReason("%v", err)
 	case isAnswered:
 		in.transfer, reason = instant.Reserve(in.transfer, in.deadline, time.Now(), roundInterval)
 	default:
 		reason = terms.ApplyToMessage(&in.transfer, transaction, in.deadline, time.Now(), roundInterval)
 	}
 	in.deadline = 0 // The transfer has it, so the transaction's expiry need not.
-	return reason
-}
-
-func newOutageReason(format string, arguments ...any) *iso20022.Reason {
-	reason := iso20022.NewTemporaryReason(iso20022.ReasonNarrative, format, arguments...)
-	reason.IsOutage = true
 	return reason
 }

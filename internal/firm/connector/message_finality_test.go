@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -38,7 +39,7 @@ func TestRejectionIsNotFollowedByAResubmissionThatWasAnsweredBefore(t *testing.T
 	runFixture(t, func(f *fixture) {
 		const resubmission = "/v1/iso20022?resubmission=1"
 		connected, isolated := f.newConnector(0), f.newConnectorWith(f.buildClientConfig(0, 3))
-		message, request := buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd))), buildPlainStatusRequest(formatOriginal(1, 1))
+		message, request := buildCreditTransfer(buildTransaction(1, amounts.Format(devnet.InitialBalance+100, usd))), buildPlainStatusRequest(formatOriginal(1, 1))
 		isolated.requireStatuses(message, "RJCT AM04")
 		isolated.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
 		f.Isolate(3)
@@ -67,7 +68,7 @@ func TestResubmissionThatOneConnectorHoldsIsPendingAtEveryOther(t *testing.T) {
 			}
 			return nil
 		})
-		message := buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd)))
+		message := buildCreditTransfer(buildTransaction(1, amounts.Format(devnet.InitialBalance+100, usd)))
 		isolated.requireStatuses(message, "RJCT AM04")
 		isolated.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
 		isHeld.Store(true)
@@ -85,7 +86,7 @@ func TestResubmissionKeepsTheRefusalsOfItsMessage(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
 		expired := editMessage(buildTransaction(3, "5"), "<ChrgBr>", "<IntrBkSttlmDt>2027-01-01</IntrBkSttlmDt><SttlmTmReq><RjctTm>08:00:00Z</RjctTm></SttlmTmReq><ChrgBr>")
-		message := buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd)), buildTransaction(2, "1.001"), expired)
+		message := buildCreditTransfer(buildTransaction(1, amounts.Format(devnet.InitialBalance+100, usd)), buildTransaction(2, "1.001"), expired)
 		payer.requireStatuses(message, "RJCT AM04, RJCT AM12, RJCT TM01")
 		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
 		payer.requireStatusesAt("/v1/iso20022?resubmission=1", message, "ACSC, RJCT AM12, RJCT TM01")
@@ -155,7 +156,7 @@ func TestNotFoundNamesNoTimeLimit(t *testing.T) {
 func TestUUIDKeyIsCaseInsensitive(t *testing.T) {
 	const key = "0d1cf988-1762-4441-80f0-a842c0deb237"
 	offline := newOfflineConnector()
-	if offline.deriveTransferID(key) != offline.deriveTransferID(strings.ToUpper(key)) || !strings.Contains(string(openAPIDocument), "case-insensitive") {
+	if offline.ids.DeriveTransferID(key) != offline.ids.DeriveTransferID(strings.ToUpper(key)) || !strings.Contains(string(openAPIDocument), "case-insensitive") {
 		t.Error("the case of a UUID key changes its transfer ID, or openapi.json does not say that it is case-insensitive")
 	}
 }

@@ -341,7 +341,7 @@ func TestPaymentDoesNotSettleAfterItsDeadline(t *testing.T) {
 func TestIndexKeepsTheLatestPayments(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer, following := f.newConnector(0), f.newConnector(0)
-		following.references.maxMovementCount = 8
+		following.finder.References.MaxMovementCount = 8
 		const paymentCount = 40
 		for number := range paymentCount {
 			payer.requireStatuses(buildCreditTransfer(editMessage(buildTransaction(number, "1"), "<UETR>", fmt.Sprintf("<TxId>T%d</TxId><UETR>", number))), "ACSC")

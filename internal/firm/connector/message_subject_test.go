@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -96,7 +98,7 @@ func TestStatusRequestIsAboutThePaymentThatMatchesEveryReference(t *testing.T) {
 func TestEveryReferenceFindsTheLatestAttempt(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer, shortID := f.newConnector(0), strings.ReplaceAll(formatUETR(1), "-", "")
-		message := editMessage(buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd))), "<UETR>", "<TxId>"+shortID+"</TxId><UETR>")
+		message := editMessage(buildCreditTransfer(buildTransaction(1, amounts.Format(devnet.InitialBalance+100, usd))), "<UETR>", "<TxId>"+shortID+"</TxId><UETR>")
 		rejectedPosition := payer.sendForPosition(message, "AM04")
 		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
 		payer.requireStatusesAt("/v1/iso20022?resubmission=1", message, "ACSC")
@@ -182,10 +184,10 @@ func TestReturnThatMisstatesItsOriginalHasAnError(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer, liar := f.newConnector(0), f.newConnector(1)
 		payer.sendForPosition(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
-		document, original := []byte(buildReturn("R1", formatOriginal(9, 1), "1")), protocol.TransferKey{ID: payer.deriveTransferID(formatUETR(1))}
-		id := liar.deriveMessageID(require.Value(iso20022.Parse(document)).Transactions[0].References)
+		document, original := []byte(buildReturn("R1", formatOriginal(9, 1), "1")), protocol.TransferKey{ID: payer.ids.DeriveTransferID(formatUETR(1))}
+		id := liar.ids.DeriveMessageID(require.Value(iso20022.Parse(document)).Transactions[0].References)
 		transfer := protocol.NewReturn(id, require.Value(liar.ledger.GetTransfer(f.Context(), original)).Transfer, 100, nil)
-		reference := require.Value(liar.keyring.sealReference(f.Context(), transfer, require.Value(encodeMessage(document))))
+		reference := require.Value(liar.keyring.SealReference(f.Context(), transfer, require.Value(customerdata.EncodeMessage(document))))
 		require.Value(liar.ledger.SendReturn(f.Context(), client.Return{ID: id, Original: original, Amount: 100, Reference: reference}))
 		if incoming := payer.listIncomingPayments()[0]; !strings.Contains(incoming.DetailsError, "another EndToEndId") {
 			f.Errorf("the payer has %+v, expected an error that names the element", incoming)

@@ -1,7 +1,6 @@
 package connector
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -10,64 +9,13 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/firm/connector/instant"
-	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
-
-// reasonsByCause has the reason for the name of each result or refusal that has a specific one.
-var reasonsByCause = map[string]iso20022.ReasonCode{
-	protocol.ResultInsufficientFunds.String():     iso20022.ReasonInsufficientFunds,
-	protocol.ResultUnknownDebitAccount.String():   iso20022.ReasonInvalidDebtorAccount,
-	protocol.ResultUnknownCreditAccount.String():  iso20022.ReasonInvalidCreditorAccount,
-	protocol.ResultCurrencyMismatch.String():      iso20022.ReasonCurrencyNotAllowed,
-	protocol.ResultBalanceOverflow.String():       iso20022.ReasonAmountNotAllowed,
-	protocol.ResultFirmSuspended.String():         iso20022.ReasonBlockedAccount,
-	protocol.ResultUnknownOriginal.String():       iso20022.ReasonPaymentNotReceived,
-	protocol.ResultReturnExceedsOriginal.String(): iso20022.ReasonWrongAmount,
-	protocol.ResultDeadlinePassed.String():        iso20022.ReasonDeadlinePassed,
-	string(client.CodeIDConflict):                 iso20022.ReasonDuplication,
-	string(CodeNoEncryptionKey):                   iso20022.ReasonCreditorNotRegistered,
-}
-
-// convertReason returns the outcome of a transaction that is not signed.
-func convertReason(reason *iso20022.Reason) *outcome {
-	result := &outcome{status: client.StatusRefused, code: client.CodeInvalidRequest, reason: reason.Code, detail: reason.Text}
-	if reason.IsTemporary {
-		result.status = client.StatusPending
-	}
-	if reason.IsOutage {
-		result.code = client.CodeUnavailable
-	}
-	return result
-}
-
-func applyOutcome(status *iso20022.TransactionStatus, result outcome) {
-	status.Code, status.Reason, status.Position = iso20022.StatusRejected, nil, formatPosition(result.position)
-	if ended := result.ending; ended != nil && ended.record.Transfer.Kind.ConcernsQueue() {
-		status.Code, status.Reason = queues.DescribeEnding(ended.record)
-		return
-	} else if ended != nil {
-		status.Code, status.Reason = instant.DescribeEnding(ended.record, ended.voidReason, ended.isPartial)
-		return
-	}
-	cause, text := string(result.code), result.detail
-	switch result.status {
-	case client.StatusSettled:
-		status.Code = iso20022.StatusSettled
-		return
-	case client.StatusQueued:
-		status.Code = iso20022.StatusInProcess
-	case client.StatusPending, client.StatusReserved:
-		status.Code = iso20022.StatusPending
-	case client.StatusRejected:
-		cause, text = result.result.String(), result.result.String()
-	}
-	if text != "" {
-		status.Reason = &iso20022.Reason{Code: cmp.Or(result.reason, reasonsByCause[cause], iso20022.ReasonNarrative), Text: text}
-	}
-}
 
 func newRandomHeader() iso20022.Header {
 	return iso20022.Header{MessageID: rand.Text(), CreationTime: time.Now()}
@@ -101,16 +49,16 @@ func (c *Connector) checkHeaderAgents(message *iso20022.Message) error {
 	}
 	table := c.routingTable.Load()
 	from, to := message.Envelope.GetAgents()
-	if firm, isOther := table.findOtherFirm(from, c.firm); isOther {
+	if firm, isOther := table.FindOtherFirm(from, c.firm); isOther {
 		return fmt.Errorf("the AppHdr has Fr %s of firm %d, but this is the connector of firm %d", from, firm, c.firm)
 	}
-	firm, isKnown := table.findFirm(to)
+	firm, isKnown := table.FindFirm(to)
 	for _, transaction := range message.Transactions {
 		if !isKnown || transaction.Check() != nil {
 			continue
 		}
 		receiver := transaction.GetReceiver().Agent
-		if other, isOther := table.findOtherFirm(receiver, firm); isOther && !to.Matches(receiver) {
+		if other, isOther := table.FindOtherFirm(receiver, firm); isOther && !to.Matches(receiver) {
 			return fmt.Errorf("the AppHdr has To %s of firm %d, but the Document has the receiver %s of firm %d", to, firm, receiver, other)
 		}
 	}
@@ -119,7 +67,7 @@ func (c *Connector) checkHeaderAgents(message *iso20022.Message) error {
 
 func (f *messageFault) writeResponse(call *call, report *iso20022.StatusReport) error {
 	if f.isProblem {
-		return newProblem(client.CodeInvalidRequest, "%s", f.reason.Text)
+		return problems.New(client.CodeInvalidRequest, "%s", f.reason.Text)
 	}
 	call.writeBody(http.StatusOK, mediaTypeXML, report.EncodeRejection(newRandomHeader(), f.reason))
 	return nil
@@ -132,13 +80,13 @@ func (c *Connector) postMessage(call *call) error {
 	}
 	message, err := iso20022.Parse(body)
 	if err != nil {
-		return newProblem(client.CodeInvalidRequest, "%v", err)
+		return problems.New(client.CodeInvalidRequest, "%v", err)
 	}
-	if problem := call.token.checkRight(anyPaymentRight); problem != nil && message.Kind != iso20022.KindStatusReport {
+	if problem := call.token.CheckRight(tokens.AnyPaymentRight); problem != nil && message.Kind != iso20022.KindStatusReport {
 		return problem
 	}
 	if call.queueTerms.QueueUntil != 0 && (!message.Kind.IsPayment() || message.Kind == iso20022.KindReturn) {
-		return newProblem(client.CodeInvalidRequest, "the message is a %s, but only a pacs.008 or a pacs.009 takes queue_until", message.Kind)
+		return problems.New(client.CodeInvalidRequest, "the message is a %s, but only a pacs.008 or a pacs.009 takes queue_until", message.Kind)
 	}
 	report, fault := iso20022.NewStatusReport(message), c.findMessageFault(message)
 	var statuses []iso20022.TransactionStatus
@@ -186,15 +134,15 @@ type submittedTransaction struct {
 	firstID protocol.TransferID
 	// firstIndex is that of the message's first transaction with the same transfer ID.
 	firstIndex int
-	result     outcome
+	result     finality.Outcome
 }
 
 func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault *messageFault) *submission {
 	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, hasFault: fault != nil, transactions: make([]submittedTransaction, len(message.Transactions))}
-	_ = c.payer.forEachWithTimeout(call.request.Context(), len(message.Transactions), func(ctx context.Context, index int) error {
+	_ = c.finder.ForEachWithTimeout(call.request.Context(), len(message.Transactions), func(ctx context.Context, index int) error {
 		transaction, submitted := message.Transactions[index], &converted.transactions[index]
 		submitted.status, submitted.fingerprint = transaction.NewStatus(), transaction.ComputeDigest()
-		submitted.firstID = c.deriveMessageID(transaction.References)
+		submitted.firstID = c.ids.DeriveMessageID(transaction.References)
 		submitted.transfer.ID = submitted.firstID
 		var reason *iso20022.Reason
 		switch {
@@ -206,11 +154,11 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 			reason = c.completeInstruction(ctx, call, &submitted.instruction, message, transaction)
 		}
 		if reason != nil {
-			submitted.refusal = convertReason(reason)
+			submitted.refusal = finality.ConvertReason(reason)
 		}
 		if submitted.plaintext != nil {
 			submitted.origin = describeOrigin(transaction)
-			c.references.observeTransaction(transaction)
+			c.finder.References.ObserveTransaction(transaction)
 		}
 		return nil
 	})
@@ -225,7 +173,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		if first := &converted.transactions[submitted.firstIndex]; submitted.collidesWith(first) {
 			reason := newCollisionReason(message.Kind)
 			reason.IsTemporary = true // Either can settle in a message without the other.
-			first.refusal = convertReason(reason)
+			first.refusal = finality.ConvertReason(reason)
 			submitted.refusal = first.refusal
 		}
 	}
@@ -260,7 +208,7 @@ func (c *Connector) paySubmission(call *call, paid *submission, wait time.Durati
 	for offset, result := range call.waitForOutcomes(payments, wait) {
 		paid.transactions[indexes[offset]].result = result
 	}
-	_ = c.payer.forEachWithTimeout(call.request.Context(), len(paid.transactions), func(ctx context.Context, index int) error {
+	_ = c.finder.ForEachWithTimeout(call.request.Context(), len(paid.transactions), func(ctx context.Context, index int) error {
 		submitted := &paid.transactions[index]
 		if submitted.firstIndex != index {
 			c.resolveRepetition(ctx, submitted, &paid.transactions[submitted.firstIndex])
@@ -280,10 +228,10 @@ func (c *Connector) paySingleTransaction(call *call, paid *submission, report *i
 		return err
 	}
 	ctx, stopFollowing := context.WithCancel(context.Background())
-	c.respondAfterOutcome(call, c.payer.followOwnEnding(ctx, payments[0], submitted.transfer.ID), wait, func(result outcome) (int, string, []byte) {
+	c.respondAfterOutcome(call, c.payer.followOwnEnding(ctx, payments[0], submitted.transfer.ID), wait, func(result finality.Outcome) (int, string, []byte) {
 		stopFollowing()
-		if submitted.result = result; result.code == client.CodeIDConflict {
-			ctx, cancel := context.WithTimeout(c.payer.lifetime, ledgerReadTimeout)
+		if submitted.result = result; result.Code == client.CodeIDConflict {
+			ctx, cancel := context.WithTimeout(c.payer.lifetime, lookup.ReadTimeout)
 			defer cancel()
 			c.explainConflict(ctx, paid.kind, submitted)
 		}
@@ -294,8 +242,8 @@ func (c *Connector) paySingleTransaction(call *call, paid *submission, report *i
 }
 
 func (c *Connector) explainConflict(ctx context.Context, kind iso20022.Kind, submitted *submittedTransaction) {
-	if submitted.result.code == client.CodeIDConflict && submitted.origin != "" && c.hasOtherOrigin(ctx, submitted) {
-		submitted.result = *convertReason(newCollisionReason(kind))
+	if submitted.result.Code == client.CodeIDConflict && submitted.origin != "" && c.hasOtherOrigin(ctx, submitted) {
+		submitted.result = *finality.ConvertReason(newCollisionReason(kind))
 	}
 }
 
@@ -306,13 +254,13 @@ func (c *Connector) resolveRepetition(ctx context.Context, repeated, first *subm
 	switch {
 	case repeated.refusal != nil && (repeated.fingerprint != first.fingerprint || repeated.isRefused() && !repeated.isExpiredResubmission()):
 	case repeated.fingerprint == first.fingerprint:
-		repeated.result = *newRefusal(client.CodeIDConflict, "%s", detail)
+		repeated.result = *finality.NewRefusal(client.CodeIDConflict, "%s", detail)
 	default:
 		var isFound bool
 		if repeated.result, isFound = c.payer.readFirstOutcome(ctx, repeated.transfer.ID, repeated.fingerprint); !isFound {
-			repeated.result = newFailure(CodeKeyInUse, "%s", detail)
+			repeated.result = finality.NewFailure(finality.CodeKeyInUse, "%s", detail)
 		} else if start, isOpen := c.payer.findOwnStart(repeated.transfer.ID, repeated.result); isOpen {
-			if ended, err := c.payer.readEnding(ctx, start); err == nil && ended != nil {
+			if ended, err := c.finder.ReadEnding(ctx, start); err == nil && ended != nil {
 				repeated.result = *ended
 			}
 		}
@@ -321,12 +269,12 @@ func (c *Connector) resolveRepetition(ctx context.Context, repeated, first *subm
 
 // hasOtherOrigin reports whether the transfer that has the ID of submitted is known to be no variant of it.
 func (c *Connector) hasOtherOrigin(ctx context.Context, submitted *submittedTransaction) bool {
-	record, _ := c.payer.lookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: submitted.transfer.ID})
+	record, _ := c.finder.LookUpTransfer(ctx, protocol.TransferKey{Firm: c.firm, ID: submitted.transfer.ID})
 	if record == nil || record.Transfer == nil {
 		return false
 	}
-	payload, err := c.keyring.readContent(ctx, record.Transfer)
-	return err == nil && payload.transaction != nil && describeOrigin(payload.transaction) != submitted.origin
+	payload, err := c.keyring.ReadContent(ctx, record.Transfer)
+	return err == nil && payload.Transaction != nil && describeOrigin(payload.Transaction) != submitted.origin
 }
 
 func (t *submittedTransaction) isRefused() bool { return t.refusal != nil && t.result == *t.refusal }
@@ -340,7 +288,7 @@ func (s *submission) listStatuses() []iso20022.TransactionStatus {
 	for index := range s.transactions {
 		submitted := &s.transactions[index]
 		statuses[index] = submitted.status
-		if applyOutcome(&statuses[index], submitted.result); s.isCopy && submitted.isRefused() {
+		if finality.ApplyOutcome(&statuses[index], submitted.result); s.isCopy && submitted.isRefused() {
 			statuses[index].Code = "" // PDNG would ask for the copy again.
 		} else if s.hasFault && submitted.isRefused() {
 			statuses[index].Code = iso20022.StatusPending // The transaction can settle in a message without the fault.

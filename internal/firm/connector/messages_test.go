@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -79,7 +81,7 @@ func TestResentMessageIsPaidOnce(t *testing.T) {
 		f.newConnector(0).requireStatuses(reformatted, "ACSC")
 		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(1, "6")), "RJCT AM05")
 		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(2, "5"), buildTransaction(2, "5")), "ACSC, RJCT AM05")
-		for _, table := range []string{RoutingTableHeader, strings.Replace(testRoutingTable, "F1-0", "F1-9", 1)} {
+		for _, table := range []string{routing.Header, strings.Replace(testRoutingTable, "F1-0", "F1-9", 1)} {
 			f.writeFile("routing.csv", table)
 			f.newConnector(0).requireStatuses(message, "ACSC")
 		}
@@ -129,8 +131,8 @@ func TestMessageThatContradictsItsTransferIsNotDelivered(t *testing.T) {
 			buildCreditTransfer(buildTransaction(0, "1000")), buildCreditTransfer(buildTransaction(9, "1")),
 			"text", buildCreditTransfer(strings.Replace(buildTransaction(3, "1"), "AAAAUS33", "CCCCUS33", 1)),
 		} {
-			transfer := protocol.Transfer{ID: payer.deriveTransferID(formatUETR(index)), Debit: protocol.NewAccountID(0, 0), Credit: protocol.NewAccountID(1, 0), Currency: devnet.Currency, Amount: 100}
-			transfer.Reference = require.Value(payer.keyring.sealReference(f.Context(), transfer, require.Value(encodeMessage([]byte(document)))))
+			transfer := protocol.Transfer{ID: payer.ids.DeriveTransferID(formatUETR(index)), Debit: protocol.NewAccountID(0, 0), Credit: protocol.NewAccountID(1, 0), Currency: devnet.Currency, Amount: 100}
+			transfer.Reference = require.Value(payer.keyring.SealReference(f.Context(), transfer, require.Value(customerdata.EncodeMessage([]byte(document)))))
 			require.Value(payer.ledger.Send(f.Context(), transfer))
 		}
 		payee := f.newConnector(1)

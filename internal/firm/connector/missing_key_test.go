@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -14,7 +16,7 @@ import (
 
 func TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		payer, message := f.newConnector(0), buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd)))
+		payer, message := f.newConnector(0), buildCreditTransfer(buildTransaction(1, amounts.Format(devnet.InitialBalance+100, usd)))
 		payer.requireStatuses(message, "RJCT AM04")
 		payer.requireStatusesAt("/v1/iso20022?resubmission=1", message, "RJCT AM04")
 		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
@@ -27,9 +29,9 @@ func TestConnectorWithoutAnEarlierKeyReportsNoReplacedRejection(t *testing.T) {
 		payer.requireResponse("/v1/payments/"+formatUETR(1), "", http.StatusOK, `"status":"settled"`)
 		payer.requireResponse("/v1/payments/large", "", http.StatusOK, `"status":"rejected"`)
 		payer.requireStatuses(buildPlainStatusRequest("<OrgnlUETR>"+formatUETR(1)+"</OrgnlUETR>"), "ACSC")
-		firstID := payer.deriveTransferID(formatUETR(1))
-		payer.requireStatuses(buildPlainStatusRequest("<OrgnlTxId>"+formatShortID(firstID)+"</OrgnlTxId>"), "ACSC")
-		payer.requireResponse("/v1/payments/"+payer.deriveAttemptID(firstID, 1).String(), "", http.StatusServiceUnavailable, "earlier encryption key")
+		firstID := payer.ids.DeriveTransferID(formatUETR(1))
+		payer.requireStatuses(buildPlainStatusRequest("<OrgnlTxId>"+identifiers.FormatShortID(firstID)+"</OrgnlTxId>"), "ACSC")
+		payer.requireResponse("/v1/payments/"+payer.ids.DeriveAttemptID(firstID, 1).String(), "", http.StatusServiceUnavailable, "earlier encryption key")
 	})
 }
 

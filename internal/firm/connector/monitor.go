@@ -13,6 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -62,7 +65,7 @@ func newMonitor(config *Config) (_ *monitor, err error) {
 		if err := threshold.account.UnmarshalText([]byte(account)); err != nil || threshold.account.Firm() != config.Client.Firm {
 			return nil, fmt.Errorf("--low-balance is %.60q, expected a form such as F%d-1=USD:1000.50", text, config.Client.Firm)
 		}
-		if threshold.currency, threshold.amount, err = parseMoney(money); err != nil {
+		if threshold.currency, threshold.amount, err = amounts.ParseWithCurrency(money); err != nil {
 			return nil, fmt.Errorf("--low-balance of %s: %w", threshold.account, err)
 		}
 		m.thresholds = append(m.thresholds, threshold)
@@ -106,13 +109,13 @@ func (c *Connector) checkLedger(ctx context.Context) {
 	}
 	current.isValidatorReachable = err == nil
 	// Payments through a fallback need the keys and a header that an own validator has shown.
-	if err != nil && m.fallbacks != nil && (versions != nil || c.keyring.hasReadRegistry()) {
+	if err != nil && m.fallbacks != nil && (versions != nil || c.keyring.HasReadRegistry()) {
 		// Another firm's validator is not believed about versions.
 		if _, fallbackErr := readVersions(ctx, m.fallbacks); fallbackErr == nil && m.fallbacks.CheckReadiness(ctx) == nil {
 			err = nil
 		}
 	}
-	opener, ownKey, isPublished := c.keyring.getKeys()
+	opener, ownKey, isPublished := c.keyring.GetKeys()
 	auditErr := c.auditLog.Err()
 	switch {
 	case ctx.Err() != nil:
@@ -126,7 +129,7 @@ func (c *Connector) checkLedger(ctx context.Context) {
 	case auditErr != nil:
 		current.cause, err = "the audit log cannot be written", auditErr
 	case isPublished && !opener.HasKey(ownKey):
-		current.cause = errKeyNotHeld.Error()
+		current.cause = customerdata.ErrKeyNotHeld.Error()
 	}
 	m.health.Store(current)
 	if current.cause != previous.cause && current.cause != "" {
@@ -146,7 +149,7 @@ func (c *Connector) getHealth(call *call) error {
 
 func (c *Connector) getReadiness(call *call) error {
 	if cause := c.monitor.health.Load().cause; cause != "" {
-		return newProblem(client.CodeUnavailable, "%s", cause)
+		return problems.New(client.CodeUnavailable, "%s", cause)
 	}
 	return c.getHealth(call)
 }
@@ -177,7 +180,7 @@ func convertToMajor(amount protocol.Amount, currency protocol.Currency) float64 
 func (c *Connector) computeDailyLimitRatio() (ratio float64) {
 	for _, total := range c.auditLog.ListTotals() {
 		for _, limited := range *c.tokens.Load() {
-			if limit := limited.dailyLimits[total.Currency]; limit > 0 && limited.name == total.Token {
+			if limit := limited.DailyLimits[total.Currency]; limit > 0 && limited.Name == total.Token {
 				used, _ := total.Amount.Int().Float64()
 				ratio = max(ratio, used/float64(limit))
 			}
@@ -203,7 +206,7 @@ func (c *Connector) registerMetrics() {
 	addFlag("validator_reachable", "1 if a validator of --node is reachable and ready.", func() bool { return m.health.Load().isValidatorReachable })
 	addFlag("upgrade_required", "1 if this release lacks the active or a scheduled protocol version.", func() bool { return !m.health.Load().nextVersion.IsSupported() })
 	addFlag("file_error", "1 if the token file, routing table, encryption keys or audit log had an error at the last reload.", c.hasFileError)
-	addGauge("memory_budget_ratio", "The reserved part of the memory budget.", func() float64 { return float64(c.budget.getUsedBytes()) / float64(c.budget.limit) })
+	addGauge("memory_budget_ratio", "The reserved part of the memory budget.", func() float64 { return float64(c.budget.GetUsedBytes()) / float64(c.budget.Limit) })
 	addGauge("tls_certificate_expiry_timestamp_seconds", "When the listener's certificate chain expires, or +Inf without TLS.", func() float64 {
 		if listener := m.listener.Load(); listener != nil && listener.GetCertificate() != nil {
 			return float64(listener.GetCertificate().NotAfter.Unix())

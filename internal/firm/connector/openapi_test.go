@@ -16,6 +16,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -93,9 +94,9 @@ func TestEveryRouteHasTheSharedLimits(t *testing.T) {
 			}
 			served.withToken("unknown").requireResponse(target, body, http.StatusUnauthorized)
 			served.requireResponse(target+"?unknown=1", body, http.StatusBadRequest)
-			served.budget.limit = 0
+			served.budget.Limit = 0
 			served.requireResponse(target, body, http.StatusServiceUnavailable, "overloaded")
-			served.budget.limit = budgetBytes
+			served.budget.Limit = memory.BudgetBytes
 		}
 		served.withToken("").requireResponse("/v1/openapi.json", "", http.StatusOK, "createPayment")
 	})

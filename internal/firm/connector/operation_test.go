@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -156,14 +157,14 @@ func TestMovedAuditFileDoesNotResetADailyLimit(t *testing.T) {
 }
 
 func TestRoutingTableTakesLittleMoreMemoryThanItsFile(t *testing.T) {
-	data := []byte(RoutingTableHeader + "\n")
+	data := []byte(routing.Header + "\n")
 	for index := range 100_000 {
 		data = fmt.Appendf(data, "iban,DE89%018d,USD,F1-%d\n", index, index%100)
 	}
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
-	table := require.Value(parseRoutingTable(data))
+	table := require.Value(routing.Parse(data))
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	if byteCount := int64(after.HeapAlloc) - int64(before.HeapAlloc); byteCount > 2*int64(len(data)) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 )
 
@@ -95,7 +96,7 @@ func TestAmbiguousKeyPaysNothing(t *testing.T) {
 func TestPaymentsFromOneAccountSettleInRequestOrder(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const paymentCount, fundedCount = 1000, 666
-		amount := formatAmount(devnet.InitialBalance/fundedCount, usd)
+		amount := amounts.Format(devnet.InitialBalance/fundedCount, usd)
 		// Long references divide the batch into many transactions.
 		batch := strings.ReplaceAll(buildBatch(paymentCount, amount), "Invoice 4711", strings.Repeat("x", 1000))
 		config := f.buildClientConfig(0, 0)
@@ -129,7 +130,7 @@ func TestMessageDoesNotAnswerForAnUnusedKey(t *testing.T) {
 		payer := f.newConnector(0)
 		payer.requireStatuses(buildCreditTransfer(buildTransactionWithoutUETR(1, "9")), "ACSC")
 		response := decodeJSON[PaymentResponse](payer.requireResponse("/v1/payments/T1", "", http.StatusOK, `"message":{`, `"settled"`))
-		if response.Status != client.StatusPending || response.TransferID != payer.deriveTransferID("T1") {
+		if response.Status != client.StatusPending || response.TransferID != payer.ids.DeriveTransferID("T1") {
 			f.Errorf("the unused key has %+v, expected its own transfer ID and no final status", response)
 		}
 		rejected := payer.requireResponse("/v1/payments", buildPayment("T1", "F1-999", "1"), http.StatusUnprocessableEntity).Body.String()

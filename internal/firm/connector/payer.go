@@ -8,18 +8,19 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
-	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
-	// maxConcurrentLookups leaves half of a firm's concurrent proofs and feeds at a validator to other readers.
-	maxConcurrentLookups = 32
-	lookupRetryDelay     = 100 * time.Millisecond
+	lookupRetryDelay = 100 * time.Millisecond
 	// expiryMargin is the time after a transaction's expiry in which the ledger normally reports that.
 	expiryMargin = time.Minute
 )
@@ -27,14 +28,14 @@ const (
 // payment is one attempt to give an instruction a position. Concurrent retries share it.
 type payment struct {
 	transfer    protocol.Transfer
-	fingerprint fingerprint
+	fingerprint customerdata.Fingerprint
 	deadline    protocol.Time
 	// isDeadlineDistant is set if deadline followed the expiry of a transaction at the admission.
 	isDeadlineDistant bool
 	admission         *admission
 	// done is closed once outcome is set.
 	done    chan struct{}
-	outcome outcome
+	outcome finality.Outcome
 	// payer.mutex guards isFinished and waiters.
 	isFinished bool
 	waiters    []*waiter
@@ -53,42 +54,39 @@ type admission struct {
 	// markerIDs has those of the payments that are resubmissions.
 	markerIDs []protocol.TransferID
 	// memory is released once openCount is 0.
-	memory    allocation
+	memory    memory.Allocation
 	openCount atomic.Int64
 }
 
-func newFinishedPayment(result outcome) *payment {
+func newFinishedPayment(result finality.Outcome) *payment {
 	finished := &payment{done: make(chan struct{}), outcome: result, isFinished: true}
 	close(finished.done)
 	return finished
 }
 
 // getOutcome does not wait.
-func (p *payment) getOutcome() outcome {
+func (p *payment) getOutcome() finality.Outcome {
 	select {
 	case <-p.done:
 		return p.outcome
 	default:
-		return outcome{status: client.StatusPending}
+		return finality.Outcome{Status: client.StatusPending}
 	}
 }
 
 // payer follows each payment from its admission to its outcome.
 type payer struct {
 	ledger   *client.Client
-	keyring  *keyring
-	tracker  *pending.Tracker
+	keyring  *customerdata.Keyring
+	finder   *lookup.Finder
 	config   *Config
-	budget   *memoryBudget
+	budget   *memory.Budget
 	auditLog *auditlog.Log
 	lifetime context.Context
 	stop     context.CancelFunc
-	lookups  *semaphore.Weighted
 	outcomes *prometheus.CounterVec
 
 	outcomeQueue outcomeQueue
-	// lastReadTime is that of the latest lookup that a validator answered.
-	lastReadTime atomic.Pointer[time.Time]
 	// openGroupCount counts the groups that are being sent.
 	openGroupCount atomic.Int64
 	barrier        readBarrier
@@ -105,13 +103,12 @@ type payer struct {
 	commitTime  time.Time
 }
 
-func newPayer(c *Connector) *payer {
+func newPayer(lifetime context.Context, stop context.CancelFunc, c *Connector) *payer {
 	p := &payer{
-		ledger: c.ledger, keyring: c.keyring, config: &c.config, budget: &c.budget, auditLog: c.auditLog, lookups: semaphore.NewWeighted(maxConcurrentLookups),
+		ledger: c.ledger, keyring: c.keyring, config: &c.config, budget: &c.budget, auditLog: c.auditLog, finder: c.finder,
 		open: make(map[protocol.TransferID]*payment), openDebits: make(map[protocol.AccountID]client.Total), outcomeQueue: outcomeQueue{maxWorkerCount: runtime.GOMAXPROCS(0)},
 	}
-	p.lifetime, p.stop = context.WithCancel(context.Background())
-	p.tracker = pending.NewTracker(p.lifetime, p.ledger, c.firm, pendingWindowBytes)
+	p.lifetime, p.stop = lifetime, stop
 	p.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "dovetail_connector_payments_total", Help: "Payments that were accepted, by the status in which they ended.",
 	}, []string{"status"})
@@ -145,52 +142,52 @@ func (p *payer) findOpenPayment(id protocol.TransferID) *payment {
 	return p.open[id]
 }
 
-func getAuditKey(tokenName string, id protocol.TransferID, content fingerprint) auditlog.Key {
+func getAuditKey(tokenName string, id protocol.TransferID, content customerdata.Fingerprint) auditlog.Key {
 	return auditlog.Key{Token: tokenName, TransferID: id, Fingerprint: content}
 }
 
 // chargeInstructions adds instructions to the audit log and to the daily totals of caller, or none of them.
-func (p *payer) chargeInstructions(caller *token, instructions []*instruction) (*auditlog.Batch, error) {
+func (p *payer) chargeInstructions(caller *tokens.Token, instructions []*instruction) (*auditlog.Batch, error) {
 	records, height := make([]auditlog.Record, len(instructions)), p.ledger.MinHeight()
 	for index, in := range instructions {
 		transfer := &in.transfer
-		records[index].Key = getAuditKey(caller.name, transfer.ID, in.fingerprint)
+		records[index].Key = getAuditKey(caller.Name, transfer.ID, in.fingerprint)
 		records[index].Payment = auditlog.Payment{
 			Kind: transfer.Kind, Debit: &transfer.Debit, Credit: &transfer.Credit, Currency: transfer.Currency, Amount: transfer.Amount, KnownHeight: height,
 			Reservation: transfer.Reservation, QueuedPayment: transfer.QueuedPayment,
 		}
 	}
-	batch, limitErr := p.auditLog.Accept(records, caller.dailyLimits)
+	batch, limitErr := p.auditLog.Accept(records, caller.DailyLimits)
 	if limitErr != nil {
-		return nil, caller.describeLimitError(limitErr)
+		return nil, describeLimitError(caller, limitErr)
 	}
 	return batch, nil
 }
 
 // startPayments gives each instruction a payment, or none. Their IDs differ. The payments outlive the request.
 // An admission with markerIDs needs commitResubmissions.
-func (p *payer) startPayments(caller *token, instructions []*instruction) (_ *admission, err error) {
-	admitted := &admission{tokenName: caller.name, memory: allocation{budget: p.budget, percent: paymentPercent}}
+func (p *payer) startPayments(caller *tokens.Token, instructions []*instruction) (_ *admission, err error) {
+	admitted := &admission{tokenName: caller.Name, memory: memory.Allocation{Budget: p.budget, Percent: memory.PaymentPercent}}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var added []*instruction
 	byteCount := 0
 	for _, in := range instructions {
 		if in.payment == nil && p.open[in.transfer.ID] == nil {
-			added, byteCount = append(added, in), byteCount+openPaymentBytes+referenceCopies*len(in.transfer.Reference)
+			added, byteCount = append(added, in), byteCount+memory.OpenPaymentBytes+memory.ReferenceCopies*len(in.transfer.Reference)
 			if in.transfer.Kind == protocol.TransferReturn || in.deadline != 0 {
-				byteCount += ownTransactionBytes
+				byteCount += memory.OwnTransactionBytes
 			}
 			if in.markerID != (protocol.TransferID{}) {
 				admitted.markerIDs = append(admitted.markerIDs, in.markerID)
 			}
 		}
 	}
-	if err := admitted.memory.resize(byteCount); err != nil {
+	if err := admitted.memory.Resize(byteCount); err != nil {
 		return nil, err
 	}
 	if admitted.auditBatch, err = p.chargeInstructions(caller, added); err != nil {
-		admitted.memory.release()
+		admitted.memory.Release()
 		return nil, err
 	}
 	for _, in := range instructions {
@@ -200,12 +197,12 @@ func (p *payer) startPayments(caller *token, instructions []*instruction) (_ *ad
 		switch result := in.payment.getOutcome(); {
 		case in.payment.admission != nil:
 			admitted.payments = append(admitted.payments, in.payment)
-		case result.status != client.StatusPending:
+		case result.Status != client.StatusPending:
 		case in.hasDebit:
 			// It keeps its turn at the account's funds.
 			in.payment.transfer = protocol.Transfer{ID: in.transfer.ID, Debit: in.transfer.Debit, Amount: in.transfer.Amount}
 			admitted.payments = append(admitted.payments, in.payment)
-		case result.code == client.CodeUnavailable && admitted.blocker == (protocol.TransferID{}):
+		case result.Code == client.CodeUnavailable && admitted.blocker == (protocol.TransferID{}):
 			admitted.blocker, admitted.blockedIndex = in.transfer.ID, len(admitted.payments)
 		}
 	}
@@ -222,7 +219,7 @@ func (p *payer) openPayment(admitted *admission, in *instruction) *payment {
 		return open
 	case open != nil:
 		// Another connector may settle the content of in first, or may have done so.
-		return newFinishedPayment(newFailure(CodeKeyInUse, "a payment with the same key and other content is in progress"))
+		return newFinishedPayment(finality.NewFailure(finality.CodeKeyInUse, "a payment with the same key and other content is in progress"))
 	}
 	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, deadline: in.deadline, admission: admitted, done: make(chan struct{})}
 	opened.isDeadlineDistant = in.deadline != 0 && int64(in.deadline) > time.Now().Add(p.config.Client.Expiry).UnixMilli()
@@ -238,11 +235,11 @@ func (p *payer) addOpenDebit(account protocol.AccountID, amount protocol.Amount)
 	}
 }
 
-func (p *payer) finishPayment(finished *payment, result outcome) {
+func (p *payer) finishPayment(finished *payment, result finality.Outcome) {
 	admitted, transfer := finished.admission, &finished.transfer
-	p.outcomes.WithLabelValues(string(result.status)).Inc()
+	p.outcomes.WithLabelValues(string(result.Status)).Inc()
 	auditKey := getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint)
-	if p.auditLog.Finish(auditKey, result.convertToAudit()); result.status.HasEnding() {
+	if p.auditLog.Finish(auditKey, result.ConvertToAudit()); result.Status.HasEnding() {
 		p.auditEnding(auditKey, result)
 	}
 	p.mutex.Lock()
@@ -251,13 +248,13 @@ func (p *payer) finishPayment(finished *payment, result outcome) {
 	finished.setOutcome(result)
 	p.mutex.Unlock()
 	if admitted.openCount.Add(-1) == 0 {
-		admitted.memory.release()
+		admitted.memory.Release()
 	}
 	finished.wakeWaiters()
 }
 
 // setOutcome requires payer.mutex. wakeWaiters must follow without it.
-func (p *payment) setOutcome(result outcome) {
+func (p *payment) setOutcome(result finality.Outcome) {
 	p.outcome, p.isFinished = result, true
 	close(p.done)
 }
@@ -276,8 +273,8 @@ func (p *payer) resolveConflict(ctx context.Context, conflicting *payment) {
 	for {
 		first, isFound := p.readFirstOutcome(ctx, conflicting.transfer.ID, conflicting.fingerprint)
 		// The validator that answers the lookup may be a block behind the one that reported the conflict.
-		if isBehind := !isFound || first == (outcome{status: client.StatusPending}); !isBehind {
-			first.hasNoEffect = true
+		if isBehind := !isFound || first == (finality.Outcome{Status: client.StatusPending}); !isBehind {
+			first.HasNoEffect = true
 			p.finishPayment(conflicting, first)
 			return
 		}
@@ -285,45 +282,26 @@ func (p *payer) resolveConflict(ctx context.Context, conflicting *payment) {
 	}
 }
 
-// lookUpTransfer returns nil if the ID has no position and is not pending at the validator.
-func (p *payer) lookUpTransfer(ctx context.Context, key protocol.TransferKey) (*client.TransferRecord, error) {
-	if record := p.tracker.FindCachedStart(key); record != nil {
-		return record, nil
-	}
-	if err := p.lookups.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer p.lookups.Release(1)
-	record, err := p.ledger.GetTransfer(ctx, key)
-	if code := client.GetCode(err); err == nil || code == client.CodeNotFound || code == client.CodeForbidden {
-		p.lastReadTime.Store(new(time.Now()))
-	}
-	if client.GetCode(err) == client.CodeNotFound || (err == nil && record.Status == client.StatusExpired) {
-		return nil, nil
-	}
-	return record, err
-}
-
 // readFirstOutcome returns the outcome of the transfer with id if it has the expected fingerprint, and otherwise a conflict.
-func (p *payer) readFirstOutcome(ctx context.Context, id protocol.TransferID, expected fingerprint) (_ outcome, isFound bool) {
-	record, err := p.lookUpTransfer(ctx, protocol.TransferKey{Firm: p.config.Client.Firm, ID: id})
+func (p *payer) readFirstOutcome(ctx context.Context, id protocol.TransferID, expected customerdata.Fingerprint) (_ finality.Outcome, isFound bool) {
+	record, err := p.finder.LookUpTransfer(ctx, protocol.TransferKey{Firm: p.config.Client.Firm, ID: id})
 	switch {
 	case err != nil:
-		return newFailure(client.CodeUnavailable, "look up the first attempt: %v", err), true
+		return finality.NewFailure(client.CodeUnavailable, "look up the first attempt: %v", err), true
 	case record == nil:
-		return outcome{}, false
+		return finality.Outcome{}, false
 	case record.Status == client.StatusPending:
-		return outcome{status: client.StatusPending}, true
+		return finality.Outcome{Status: client.StatusPending}, true
 	}
 	if record.Transfer != nil {
-		first, err := p.keyring.readContent(ctx, record.Transfer)
+		first, err := p.keyring.ReadContent(ctx, record.Transfer)
 		if err != nil && !record.Transfer.Kind.IsSignedEnding() {
-			return newFailure(client.CodeUnavailable, "the key was used, but its content cannot be compared: %v", err), true
+			return finality.NewFailure(client.CodeUnavailable, "the key was used, but its content cannot be compared: %v", err), true
 		}
-		if computeFingerprint(*record.Transfer, first) == expected {
-			return convertRecord(record), true
+		if customerdata.ComputeFingerprint(*record.Transfer, first) == expected {
+			return finality.ConvertRecord(record), true
 		}
 	}
 	// The caller may lack the account of that payment, so only a status request shows its outcome.
-	return *newRefusal(client.CodeIDConflict, "the key was used with other content"), true
+	return *finality.NewRefusal(client.CodeIDConflict, "the key was used with other content"), true
 }

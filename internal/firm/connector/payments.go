@@ -6,20 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
-	"strconv"
-	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/reservations"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
-	"github.com/dovetail-clearing/dovetail/internal/money"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -76,26 +77,6 @@ type Batch[T any] struct {
 	Payments []T `json:"payments"`
 }
 
-var amountPattern = regexp.MustCompile(`^[0-9]+(\.[0-9]+)?$`)
-
-func parseAmount(text string, currency protocol.Currency) (protocol.Amount, error) {
-	if _, isKnown := money.GetExponent(currency); !isKnown {
-		return 0, fmt.Errorf("currency %q has no minor unit in ISO 4217", currency.String())
-	}
-	if !amountPattern.MatchString(text) {
-		return 0, fmt.Errorf("amount is %.40q, expected digits with an optional decimal point, such as 12.50", text)
-	}
-	return money.ParseAmount(text, currency, money.AmountFormat{IsMajor: true, DecimalSeparator: "."})
-}
-
-// formatAmount returns major units. Without a known minor unit there are none, so the text is then no number.
-func formatAmount(amount protocol.Amount, currency protocol.Currency) string {
-	if text := money.FormatMajor(amount, currency); text != "" {
-		return text
-	}
-	return strconv.FormatInt(int64(amount), 10) + " minor units"
-}
-
 func checkDetails(details *iso20022.Details) error {
 	for _, field := range []struct {
 		name, text string
@@ -116,10 +97,6 @@ func checkDetails(details *iso20022.Details) error {
 	return nil
 }
 
-func parseJSONAmount(value jsontext.Value, currency protocol.Currency) (protocol.Amount, error) {
-	return parseAmount(strings.Trim(string(value), `"`), currency)
-}
-
 // convertRequest fails only for a fault that does not depend on the ledger.
 func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, err error) {
 	switch err := checkKeyLength(request.IdempotencyKey); {
@@ -130,14 +107,14 @@ func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, er
 	case request.Debit.Firm() != c.firm:
 		return nil, fmt.Errorf("debit_account is %s, but this is the connector of firm %d", request.Debit, c.firm)
 	}
-	transfer := protocol.Transfer{ID: c.deriveTransferID(request.IdempotencyKey), Debit: *request.Debit, Credit: *request.Credit, Currency: request.Currency}
-	if transfer.Amount, err = parseJSONAmount(request.Amount, request.Currency); err != nil {
+	transfer := protocol.Transfer{ID: c.ids.DeriveTransferID(request.IdempotencyKey), Debit: *request.Debit, Credit: *request.Credit, Currency: request.Currency}
+	if transfer.Amount, err = amounts.ParseJSON(request.Amount, request.Currency); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(transfer.Validate(), checkDetails(&request.Details)); err != nil {
 		return nil, err
 	}
-	in = &instruction{transfer: transfer, hasDebit: true, plaintext: encodeDetails(&request.Details), denial: checkKey(request.IdempotencyKey)}
+	in = &instruction{transfer: transfer, hasDebit: true, plaintext: customerdata.EncodeDetails(&request.Details), denial: checkKey(request.IdempotencyKey)}
 	if len(in.plaintext) > envelope.MaxPlaintextBytes {
 		return nil, fmt.Errorf("the customer data and remittance take %d bytes, expected at most %d", len(in.plaintext), envelope.MaxPlaintextBytes)
 	}
@@ -149,15 +126,15 @@ func (c *Connector) convertRequest(request *PaymentRequest) (in *instruction, er
 		return nil, err
 	}
 	in.statedDeadline = in.transfer.GetDeadline()
-	in.fingerprint = computeFingerprint(in.transfer, &content{details: request.Details})
+	in.fingerprint = customerdata.ComputeFingerprint(in.transfer, &customerdata.Content{Details: request.Details})
 	return in, nil
 }
 
-func newPaymentResponse(key string, id protocol.TransferID, result outcome) PaymentResponse {
-	response := PaymentResponse{IdempotencyKey: key, TransferID: id, Status: result.status, Result: result.result, Position: result.position, Code: result.code, Detail: result.detail}
-	if ended := result.ending; ended != nil {
-		if response.Preimage, response.Reason = ended.record.Transfer.Preimage, ended.voidReason; result.status == client.StatusSettled {
-			response.SettledAmount = formatAmount(ended.record.Transfer.Amount, ended.record.Transfer.Currency)
+func newPaymentResponse(key string, id protocol.TransferID, result finality.Outcome) PaymentResponse {
+	response := PaymentResponse{IdempotencyKey: key, TransferID: id, Status: result.Status, Result: result.Result, Position: result.Position, Code: result.Code, Detail: result.Detail}
+	if ended := result.Ending; ended != nil {
+		if response.Preimage, response.Reason = ended.Record.Transfer.Preimage, ended.VoidReason; result.Status == client.StatusSettled {
+			response.SettledAmount = amounts.Format(ended.Record.Transfer.Amount, ended.Record.Transfer.Currency)
 		}
 	}
 	return response
@@ -183,11 +160,11 @@ func (c *call) readOptionalJSON(value any) (wait time.Duration, err error) {
 }
 
 func (c *call) decodeBody(body []byte, value any) error {
-	if err := c.memory.resize(c.baseBytes + jsonExpansion*len(body)); err != nil {
+	if err := c.memory.Resize(c.baseBytes + memory.JsonExpansion*len(body)); err != nil {
 		return err
 	}
 	if err := strictjson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), value); err != nil {
-		return newProblem(client.CodeInvalidRequest, "%v", err)
+		return problems.New(client.CodeInvalidRequest, "%v", err)
 	}
 	return nil
 }
@@ -209,7 +186,7 @@ func (c *Connector) paySingle(call *call, request any, keyField *string, convert
 	}
 	in, err := convert()
 	if err != nil {
-		return newProblem(client.CodeInvalidRequest, "%v", err)
+		return problems.New(client.CodeInvalidRequest, "%v", err)
 	}
 	in.denial = cmp.Or(denial, in.denial)
 	key, id := *keyField, in.transfer.ID
@@ -217,8 +194,8 @@ func (c *Connector) paySingle(call *call, request any, keyField *string, convert
 	if err != nil {
 		return err
 	}
-	c.respondAfterOutcome(call, payments[0], wait, func(result outcome) (int, string, []byte) {
-		return result.getHTTPStatus(), client.MediaTypeJSON, encodeJSON(newPaymentResponse(key, id, result))
+	c.respondAfterOutcome(call, payments[0], wait, func(result finality.Outcome) (int, string, []byte) {
+		return result.GetHTTPStatus(), client.MediaTypeJSON, encodeJSON(newPaymentResponse(key, id, result))
 	})
 	return nil
 }
@@ -257,15 +234,15 @@ func (c *Connector) postPaymentBatch(call *call) error {
 		return err
 	}
 	if len(batch.Payments) == 0 {
-		return newProblem(client.CodeInvalidRequest, "payments is empty, expected 1 to %d", MaxBatchPayments)
+		return problems.New(client.CodeInvalidRequest, "payments is empty, expected 1 to %d", MaxBatchPayments)
 	}
 	instructions, indexesByID := make([]*instruction, len(batch.Payments)), make(map[protocol.TransferID]int)
 	for index := range batch.Payments {
 		if instructions[index], err = c.convertRequest(&batch.Payments[index]); err != nil {
-			return newProblem(client.CodeInvalidRequest, "payment %d: %v", index, err)
+			return problems.New(client.CodeInvalidRequest, "payment %d: %v", index, err)
 		}
 		if first, isRepeated := indexesByID[instructions[index].transfer.ID]; isRepeated {
-			return newProblem(client.CodeInvalidRequest, "payments %d and %d have the same idempotency_key", first, index)
+			return problems.New(client.CodeInvalidRequest, "payments %d and %d have the same idempotency_key", first, index)
 		}
 		indexesByID[instructions[index].transfer.ID] = index
 	}
@@ -279,7 +256,7 @@ func (c *Connector) postPaymentBatch(call *call) error {
 		return err
 	}
 	for index, result := range call.waitForOutcomes(payments, wait) {
-		if result.status == client.StatusPending {
+		if result.Status == client.StatusPending {
 			status = http.StatusServiceUnavailable
 		}
 		response.Payments[index] = newPaymentResponse(response.Payments[index].IdempotencyKey, response.Payments[index].TransferID, result)

@@ -205,7 +205,7 @@ func TestCustomerDataIsReadableOnlyByTheTwoFirmsAcrossRotations(t *testing.T) {
 			if bytes.Contains(debit.Transfer.Reference, []byte("Invoice")) {
 				f.Errorf("the ledger holds the remittance text: %q", debit.Transfer.Reference)
 			}
-			if _, err := f.newConnector(2).keyring.readContent(f.Context(), debit.Transfer); err == nil {
+			if _, err := f.newConnector(2).keyring.ReadContent(f.Context(), debit.Transfer); err == nil {
 				f.Error("a third firm reads the reference")
 			}
 		}
@@ -214,7 +214,7 @@ func TestCustomerDataIsReadableOnlyByTheTwoFirmsAcrossRotations(t *testing.T) {
 		stagedPath := filepath.Join(f.directory, "staged.pem")
 		f.publishKey(1, stagedPath)
 		f.publishKey(0, filepath.Join(f.getKeyDirectory(0), "2.pem"))
-		require.NoError(f, payer.keyring.refresh(f.Context()))
+		require.NoError(f, payer.keyring.Refresh(f.Context()))
 		payer.requireResponse("/v1/payments", buildPayment("before", "F1-1", "1"), http.StatusOK, first.Body.String())
 		payer.requireResponse("/v1/payments", buildPayment("after", "F1-1", "1"), http.StatusOK)
 		time.Sleep(time.Second)

@@ -6,7 +6,12 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -31,19 +36,19 @@ func (c *Connector) listQueue(call *call) error {
 		call.failParameter("account is %.40q, expected an account of firm %d", call.query.Get("account"), c.firm)
 	}
 	query := pending.Query{List: pending.ListQueue, Limit: call.parseLimit(), IsSelected: func(transfer *protocol.Transfer) bool {
-		return call.token.hasAccount(transfer.Debit) && (!hasAccount || transfer.Debit == account)
+		return call.token.HasAccount(transfer.Debit) && (!hasAccount || transfer.Debit == account)
 	}}
-	queued, page, err := c.readOpenTransfers(call, query, func(*movement) bool { return true })
+	queued, page, err := c.readOpenTransfers(call, query, func(*delivery.Movement) bool { return true })
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(queued, func(left, right *movement) int {
+	slices.SortFunc(queued, func(left, right *delivery.Movement) int {
 		return cmp.Or(queues.CompareTurns(left.Transfer, right.Transfer), pending.ComparePositions(left.Position, right.Position))
 	})
 	response := QueuePage{Next: page.Next, HasMore: page.HasMore}
 	for _, read := range queued {
 		terms := queues.Terms{QueueUntil: pending.Deadline(read.Transfer.QueueUntil), Priority: &read.Transfer.Priority}
-		response.Payments = append(response.Payments, QueuedPayment{IncomingPayment: read.describePayment(), Terms: terms})
+		response.Payments = append(response.Payments, QueuedPayment{IncomingPayment: describePayment(read), Terms: terms})
 	}
 	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
 	return nil
@@ -55,31 +60,31 @@ func (c *Connector) cancelPayment(call *call) error {
 		return err
 	}
 	key := call.request.PathValue("key")
-	id := c.deriveTransferID(key)
-	ctx, cancel := call.newContext(ledgerReadTimeout)
+	id := c.ids.DeriveTransferID(key)
+	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
-	record, err := c.lookUpPayment(ctx, call.token, nil, id)
+	record, err := c.finder.LookUpPayment(ctx, call.token, nil, id)
 	var started *payment
 	switch {
 	case err != nil:
-		return convertLedgerError(err)
+		return problems.ConvertLedgerError(err)
 	case record == nil:
-		return newProblem(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; "+
+		return problems.New(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; "+
 			"a message without a UETR needs its transfer_id from /v1/queue", c.ledger.MinHeight())
 	case record.Status == client.StatusPending:
-		started = newFinishedPayment(newFailure(CodeNotQueued, "the payment has no position yet"))
+		started = newFinishedPayment(finality.NewFailure(finality.CodeNotQueued, "the payment has no position yet"))
 	case record.Status != client.StatusQueued:
-		started = newFinishedPayment(*newRefusal(CodeNotQueued, "the payment is %s, and was never queued", record.Status))
+		started = newFinishedPayment(*finality.NewRefusal(finality.CodeNotQueued, "the payment is %s, and was never queued", record.Status))
 	default:
-		cancellation := protocol.NewCancellation(c.hashTransferID("cancellation", id.String()), record.Transfer)
-		payments, err := c.startInstructions(call, []*instruction{{transfer: cancellation, fingerprint: computeFingerprint(cancellation, nil)}})
+		cancellation := protocol.NewCancellation(c.ids.HashTransferID("cancellation", id.String()), record.Transfer)
+		payments, err := c.startInstructions(call, []*instruction{{transfer: cancellation, fingerprint: customerdata.ComputeFingerprint(cancellation, nil)}})
 		if err != nil {
 			return err
 		}
 		started = payments[0]
 	}
-	c.respondAfterOutcome(call, started, wait, func(result outcome) (int, string, []byte) {
-		return result.getHTTPStatus(), client.MediaTypeJSON, encodeJSON(newPaymentResponse(key, id, result))
+	c.respondAfterOutcome(call, started, wait, func(result finality.Outcome) (int, string, []byte) {
+		return result.GetHTTPStatus(), client.MediaTypeJSON, encodeJSON(newPaymentResponse(key, id, result))
 	})
 	return nil
 }

@@ -23,7 +23,7 @@ func (c *testConnector) requireQueue(query string, expectedKeys ...string) {
 	c.t.Helper()
 	time.Sleep(time.Second)
 	page := decodeJSON[QueuePage](c.requireResponse("/v1/queue"+query, "", http.StatusOK))
-	if !slices.EqualFunc(page.Payments, expectedKeys, func(queued QueuedPayment, key string) bool { return queued.TransferID == c.deriveTransferID(key) }) {
+	if !slices.EqualFunc(page.Payments, expectedKeys, func(queued QueuedPayment, key string) bool { return queued.TransferID == c.ids.DeriveTransferID(key) }) {
 		c.t.Fatalf("the queue has %d payments, expected %.200s in that order", len(page.Payments), strings.Join(expectedKeys, " "))
 	}
 }
@@ -39,7 +39,7 @@ func TestQueuedPaymentSettlesIsCancelledOrTimesOut(t *testing.T) {
 		payer.requireQueue("?account=F0-2")
 		payee.requireQueue("")
 		payer.requireResponse("/v1/reservations?direction=outgoing", "", http.StatusOK, `"reservations":[]`)
-		id := payer.deriveTransferID("large").String()
+		id := payer.ids.DeriveTransferID("large").String()
 		refund := fmt.Sprintf(`{"idempotency_key": "refund", "debit_account": "F1-1", "credit_account": "F0-1", "currency": "USD", "amount": 1, "return_of": %q}`, id)
 		payee.requireResponse("/v1/payments", refund, http.StatusServiceUnavailable, "unknown_original")
 		payee.requireResponse("/v1/reservations/0/"+id, "", http.StatusNotFound)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -39,14 +40,14 @@ func TestStatusAndReturnByKeyNeedNoArchiveInARunningConnector(t *testing.T) {
 		defer payee.startServing()()
 		payer.sendForPosition(editMessage(buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", "5", 1), "T1", "T2"), "ACSC")
 		payee.listIncomingPayments()
-		if time.Sleep(2 * indexRefreshInterval); outage.feedReadCount.Load() != 0 {
+		if time.Sleep(2 * lookup.IndexRefreshInterval); outage.feedReadCount.Load() != 0 {
 			f.Errorf("firms that state UETRs made %d reads for the index, expected 0", outage.feedReadCount.Load())
 		}
 		payer.sendForPosition(editMessage(buildSharedReferenceMessage("A0", "AAAAUS33", "BBBBUS33", "5", 0), "T1", "T0"), "ACSC")
 		payee.listIncomingPayments()
-		time.Sleep(2 * indexRefreshInterval)
+		time.Sleep(2 * lookup.IndexRefreshInterval)
 		archivedHeight := f.GetStatus(0).Height
-		time.Sleep(2 * indexRefreshInterval)
+		time.Sleep(2 * lookup.IndexRefreshInterval)
 
 		outage.floorHeight.Store(archivedHeight)
 		for _, test := range [][3]string{{"T1", "ACSC", "ACSC"}, {"T2", "CH21", "PDNG CH21"}} {
@@ -73,7 +74,7 @@ func TestIndexKeepsWhatItReadBeforeAFailure(t *testing.T) {
 			payer.requireStatuses(buildCreditTransfer(editMessage(buildTransaction(number, "1"), "<UETR>", fmt.Sprintf("<TxId>T%d</TxId><UETR>", number))), "ACSC")
 		}
 		height := payer.ledger.MinHeight()
-		for attemptCount := 1; payer.references.waitForHeight(f.Context(), height) != nil; attemptCount++ {
+		for attemptCount := 1; payer.finder.References.WaitForHeight(f.Context(), height) != nil; attemptCount++ {
 			if attemptCount == paymentCount {
 				f.Fatalf("the index is incomplete after %d attempts", attemptCount)
 			}
@@ -81,7 +82,7 @@ func TestIndexKeepsWhatItReadBeforeAFailure(t *testing.T) {
 		for number := range paymentCount {
 			payer.requireResponse(fmt.Sprint("/v1/payments/T", number), "", http.StatusOK, formatUETR(number))
 		}
-		if keys, _, err := payer.references.findKeys(f.Context(), &iso20022.References{TransactionID: "T0"}, []protocol.FirmID{0}); len(keys) != 1 {
+		if keys, _, err := payer.finder.References.FindKeys(f.Context(), &iso20022.References{TransactionID: "T0"}, []protocol.FirmID{0}); len(keys) != 1 {
 			f.Errorf("the index has %d entries for T0 and error %v, expected 1", len(keys), err)
 		}
 	})

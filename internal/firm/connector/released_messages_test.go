@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -38,10 +39,10 @@ func TestReleasedMessageKeepsItsTransferID(t *testing.T) {
 	offline := newOfflineConnector()
 	for _, released := range readReleasedMessages(t) {
 		transaction := released.parseTransaction()
-		if id := offline.deriveMessageID(transaction.References); id != released.TransferID {
+		if id := offline.ids.DeriveMessageID(transaction.References); id != released.TransferID {
 			t.Errorf("%s: the transfer ID is %s, expected %s", released.Name, id, released.TransferID)
 		}
-		if id := offline.deriveMessageID(transaction.Original.References); released.ReturnOf != nil && id != *released.ReturnOf {
+		if id := offline.ids.DeriveMessageID(transaction.Original.References); released.ReturnOf != nil && id != *released.ReturnOf {
 			t.Errorf("%s: the original's ID is %s, expected %s", released.Name, id, released.ReturnOf)
 		}
 	}
@@ -60,17 +61,17 @@ func TestRetryOfAReleasedPaymentGetsItsFirstOutcome(t *testing.T) {
 				expectedAmount -= 2 * transfer.Amount
 			}
 			expectedAmount += transfer.Amount
-			transfer.ID = sender.deriveMessageID(transaction.References)
-			transfer.Reference = require.Value(sender.keyring.sealReference(f.Context(), transfer, released.Plaintext))
+			transfer.ID = sender.ids.DeriveMessageID(transaction.References)
+			transfer.Reference = require.Value(sender.keyring.SealReference(f.Context(), transfer, released.Plaintext))
 			var first client.Outcome
 			if released.ReturnOf == nil {
 				first = require.Value(sender.ledger.Send(f.Context(), transfer))
 			} else {
-				original := protocol.TransferKey{ID: sender.deriveMessageID(transaction.Original.References)}
+				original := protocol.TransferKey{ID: sender.ids.DeriveMessageID(transaction.Original.References)}
 				first = require.Value(sender.ledger.SendReturn(f.Context(), client.Return{ID: transfer.ID, Original: original, Amount: transfer.Amount, Reference: transfer.Reference}))
 			}
 			time.Sleep(time.Second)
-			sender.requireResponse("/v1/iso20022", released.Message, http.StatusOK, "<TxSts>ACSC</TxSts><ClrSysRef>"+formatPosition(first.Position)+"<")
+			sender.requireResponse("/v1/iso20022", released.Message, http.StatusOK, "<TxSts>ACSC</TxSts><ClrSysRef>"+identifiers.FormatPosition(first.Position)+"<")
 		}
 		f.requireReceivedAmounts(int64(expectedAmount), 0)
 		for index, incoming := range append(f.newConnector(1).listIncomingPayments(), f.newConnector(0).listIncomingPayments()...) {

@@ -10,8 +10,15 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/reservations"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -31,18 +38,18 @@ type ReservationPage struct {
 }
 
 // readOpenTransfers returns the transfers after the call's cursor for which isKept holds, decrypted. It waits for one as long as the call asks.
-func (c *Connector) readOpenTransfers(call *call, query pending.Query, isKept func(*movement) bool) (kept []*movement, page *pending.Page, err error) {
+func (c *Connector) readOpenTransfers(call *call, query pending.Query, isKept func(*delivery.Movement) bool) (kept []*delivery.Movement, page *pending.Page, err error) {
 	call.parseText("cursor", &query.Cursor)
 	wait := call.parseWait(0)
 	if call.parameterErr != nil {
 		return nil, nil, call.parameterErr
 	}
-	ctx, cancel := call.newContext(wait + ledgerReadTimeout)
+	ctx, cancel := call.newContext(wait + lookup.ReadTimeout)
 	defer cancel()
 	query.WaitEnd = time.Now().Add(wait)
-	for scanEnd, baseBytes := time.Now().Add(max(wait, maxScanTime)), call.memory.byteCount; ; {
-		if page, err = c.payer.tracker.ListOpen(ctx, query); err != nil {
-			return nil, nil, convertLedgerError(err)
+	for scanEnd, baseBytes := time.Now().Add(max(wait, maxScanTime)), call.memory.ByteCount; ; {
+		if page, err = c.finder.Tracker.ListOpen(ctx, query); err != nil {
+			return nil, nil, problems.ConvertLedgerError(err)
 		}
 		if err := call.confirmToken(); err != nil {
 			return nil, nil, err
@@ -52,7 +59,7 @@ func (c *Connector) readOpenTransfers(call *call, query pending.Query, isKept fu
 		case client.GetCode(err) == client.CodeOverloaded && len(page.Records) > 1:
 			// Only a whole page has a cursor, so one that needs too much memory is read again, shorter.
 			query.Limit = len(page.Records) / 2
-			_ = call.memory.resize(baseBytes)
+			_ = call.memory.Resize(baseBytes)
 		case err != nil || len(kept) > 0 || now.After(scanEnd) || !page.HasMore && !now.Before(query.WaitEnd):
 			return kept, page, err
 		default:
@@ -61,12 +68,12 @@ func (c *Connector) readOpenTransfers(call *call, query pending.Query, isKept fu
 	}
 }
 
-func (c *Connector) readRecords(ctx context.Context, call *call, records []*client.TransferRecord, isKept func(*movement) bool) (kept []*movement, _ error) {
-	outage := new(lookupOutage)
+func (c *Connector) readRecords(ctx context.Context, call *call, records []*client.TransferRecord, isKept func(*delivery.Movement) bool) (kept []*delivery.Movement, _ error) {
+	outage := new(delivery.LookupOutage)
 	for _, record := range records {
-		read, err := c.readMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)
+		read, err := c.delivery.ReadMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)
 		if err == nil && isKept(read) {
-			kept, err = append(kept, read), call.reserveContent(&read.content)
+			kept, err = append(kept, read), call.reserveContent(&read.Content)
 		}
 		if err != nil {
 			return nil, err
@@ -80,24 +87,24 @@ func (c *Connector) listReservations(call *call) error {
 	switch direction := client.Direction(cmp.Or(call.query.Get("direction"), string(client.DirectionIncoming))); direction {
 	case client.DirectionIncoming:
 		query.List = pending.ListIncomingReservations
-		query.IsSelected = func(transfer *protocol.Transfer) bool { return call.token.hasAccount(transfer.Credit) }
+		query.IsSelected = func(transfer *protocol.Transfer) bool { return call.token.HasAccount(transfer.Credit) }
 	case client.DirectionOutgoing:
-		if problem := call.token.checkRight(rightRead); problem != nil {
+		if problem := call.token.CheckRight(tokens.RightRead); problem != nil {
 			return problem
 		}
 		query.List = pending.ListOutgoingReservations
-		query.IsSelected = func(transfer *protocol.Transfer) bool { return call.token.hasAccount(transfer.Debit) }
+		query.IsSelected = func(transfer *protocol.Transfer) bool { return call.token.HasAccount(transfer.Debit) }
 	default:
 		call.failParameter("direction is %.16q, expected %s or %s", direction, client.DirectionIncoming, client.DirectionOutgoing)
 	}
-	open, page, err := c.readOpenTransfers(call, query, func(*movement) bool { return true })
+	open, page, err := c.readOpenTransfers(call, query, func(*delivery.Movement) bool { return true })
 	if err != nil {
 		return err
 	}
 	response := ReservationPage{Next: page.Next, HasMore: page.HasMore}
 	for _, read := range open {
 		response.Reservations = append(response.Reservations, Reservation{
-			PayerFirm: read.Transfer.Debit.Firm(), IncomingPayment: read.describePayment(), Terms: reservations.GetTerms(read.Transfer),
+			PayerFirm: read.Transfer.Debit.Firm(), IncomingPayment: describePayment(read), Terms: reservations.GetTerms(read.Transfer),
 		})
 	}
 	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
@@ -110,19 +117,19 @@ func (c *Connector) readNamedReservation(ctx context.Context, call *call) (*clie
 	payer, err := strconv.ParseUint(payerText, 10, 16)
 	key := protocol.TransferKey{Firm: protocol.FirmID(payer)}
 	if err != nil || key.ID.UnmarshalText([]byte(idText)) != nil {
-		return nil, newProblem(client.CodeInvalidRequest, "payer_firm is %.20q and transfer_id %.40q, expected a firm's number and a UUID", payerText, idText)
+		return nil, problems.New(client.CodeInvalidRequest, "payer_firm is %.20q and transfer_id %.40q, expected a firm's number and a UUID", payerText, idText)
 	}
-	record, err := c.payer.tracker.ReadStart(ctx, key)
+	record, err := c.finder.Tracker.ReadStart(ctx, key)
 	// A validator hides every transfer of another firm that has neither paid this one nor reserved for it.
 	if code := client.GetCode(err); err != nil && code != client.CodeForbidden && code != client.CodeNotFound {
-		return nil, convertLedgerError(err)
+		return nil, problems.ConvertLedgerError(err)
 	} else if err != nil || record.Status != client.StatusReserved || record.Transfer.Credit.Firm() != c.firm {
-		return nil, newProblem(client.CodeNotFound, "up to height %d, firm %d has made no reservation %s for this firm", c.ledger.MinHeight(), key.Firm, key.ID)
+		return nil, problems.New(client.CodeNotFound, "up to height %d, firm %d has made no reservation %s for this firm", c.ledger.MinHeight(), key.Firm, key.ID)
 	}
 	return record, nil
 }
 
-func newReservationResponse(key protocol.TransferKey, result outcome) PaymentResponse {
+func newReservationResponse(key protocol.TransferKey, result finality.Outcome) PaymentResponse {
 	response := newPaymentResponse("", key.ID, result)
 	response.PayerFirm = &key.Firm
 	return response
@@ -133,22 +140,22 @@ func (c *Connector) getReservation(call *call) error {
 	if call.parameterErr != nil {
 		return call.parameterErr
 	}
-	ctx, cancel := call.newContext(wait + ledgerReadTimeout)
+	ctx, cancel := call.newContext(wait + lookup.ReadTimeout)
 	defer cancel()
 	record, err := c.readNamedReservation(ctx, call)
 	if err != nil {
 		return err
 	}
-	if problem := call.token.checkReservation(rightRead|rightAnswer, record.Transfer); problem != nil {
+	if problem := call.token.CheckReservation(tokens.RightRead|tokens.RightAnswer, record.Transfer); problem != nil {
 		return problem
 	}
 	for waitEnd := time.Now().Add(wait); ; {
-		found := &ledgerPayment{key: record.Transfer.GetPaymentKey(), record: record}
-		if err := c.applyEnding(ctx, found); err != nil {
-			return convertLedgerError(err)
+		found := &lookup.Payment{Key: record.Transfer.GetPaymentKey(), Record: record}
+		if err := c.finder.ApplyEnding(ctx, found); err != nil {
+			return problems.ConvertLedgerError(err)
 		}
 		if !c.waitForChange(call, found, waitEnd) {
-			call.writeJSON(http.StatusOK, client.MediaTypeJSON, newReservationResponse(found.key, found.getOutcome()))
+			call.writeJSON(http.StatusOK, client.MediaTypeJSON, newReservationResponse(found.Key, found.GetOutcome()))
 			return nil
 		}
 		if err := call.confirmToken(); err != nil {
@@ -177,7 +184,7 @@ func (c *Connector) postReservation(call *call) error {
 		if request.Amount == nil {
 			return answer, nil
 		}
-		if answer.Amount, err = parseJSONAmount(request.Amount, reservation.Currency); err == nil && answer.Amount == 0 {
+		if answer.Amount, err = amounts.ParseJSON(request.Amount, reservation.Currency); err == nil && answer.Amount == 0 {
 			err = protocol.ErrInvalidAmount
 		}
 		return answer, err
@@ -197,14 +204,14 @@ func (c *Connector) answerReservation(call *call, request any, convert func(rese
 	if err != nil {
 		return err
 	}
-	ctx, cancel := call.newContext(ledgerReadTimeout)
+	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
 	record, err := c.readNamedReservation(ctx, call)
 	if err != nil {
 		return err
 	}
 	// Without the right to answer, a token gets only the outcome of a retry.
-	if problem := call.token.checkReservation(rightRead|rightAnswer, record.Transfer); problem != nil {
+	if problem := call.token.CheckReservation(tokens.RightRead|tokens.RightAnswer, record.Transfer); problem != nil {
 		return problem
 	}
 	var in *instruction
@@ -214,32 +221,32 @@ func (c *Connector) answerReservation(call *call, request any, convert func(rese
 	}
 	if err == nil && answer.Amount != 0 && answer.Amount != record.Transfer.Amount {
 		// The payer's message, which both firms book, has one amount.
-		payload, readErr := c.keyring.readContentOrNothing(ctx, record.Transfer)
+		payload, readErr := c.keyring.ReadContentOrNothing(ctx, record.Transfer)
 		if readErr != nil {
 			return readErr
-		} else if payload.transaction != nil {
-			return newProblem(client.CodeInvalidRequest, "the reservation is an ISO 20022 payment, which settles only in full")
+		} else if payload.Transaction != nil {
+			return problems.New(client.CodeInvalidRequest, "the reservation is an ISO 20022 payment, which settles only in full")
 		}
 	}
 	if err != nil {
-		return newProblem(client.CodeInvalidRequest, "%v", err)
+		return problems.New(client.CodeInvalidRequest, "%v", err)
 	}
 	payments, err := c.startInstructions(call, []*instruction{in})
 	if err != nil {
 		return err
 	}
 	key := record.Transfer.GetPaymentKey()
-	c.respondAfterOutcome(call, payments[0], wait, func(result outcome) (int, string, []byte) {
-		return result.getHTTPStatus(), client.MediaTypeJSON, encodeJSON(newReservationResponse(key, result))
+	c.respondAfterOutcome(call, payments[0], wait, func(result finality.Outcome) (int, string, []byte) {
+		return result.GetHTTPStatus(), client.MediaTypeJSON, encodeJSON(newReservationResponse(key, result))
 	})
 	return nil
 }
 
 // convertAnswer fails only for an answer that can never be valid.
 func (c *Connector) convertAnswer(answer *reservations.Answer, reservation *protocol.Transfer) (*instruction, error) {
-	transfer, err := answer.BuildTransfer(reservation, c.hashTransferID)
+	transfer, err := answer.BuildTransfer(reservation, c.ids.HashTransferID)
 	if answer.Key != "" {
 		err = cmp.Or(err, checkKeyLength(answer.Key))
 	}
-	return &instruction{transfer: transfer, plaintext: encodeDetails(&iso20022.Details{Remittance: answer.Reason}), fingerprint: computeFingerprint(transfer, nil)}, err
+	return &instruction{transfer: transfer, plaintext: customerdata.EncodeDetails(&iso20022.Details{Remittance: answer.Reason}), fingerprint: customerdata.ComputeFingerprint(transfer, nil)}, err
 }

@@ -97,7 +97,7 @@ func TestVoidedOrExpiredReservationMovesNothing(t *testing.T) {
 		first := payee.requireResponse(voided+"/void", `{"reason": "AC04: Zoë has left"}`, http.StatusOK, `"status":"voided"`).Body.String()
 		f.newConnector(1).requireResponse(voided+"/void", `{"reason": "another"}`, http.StatusOK, first)
 		f.newConnector(0).requireResponse("/v1/payments/voided?wait_ms=5000", "", http.StatusOK, `"status":"voided"`, "AC04: Zoë has left")
-		if ending := require.Value(f.newClient(0).GetEnding(f.Context(), protocol.TransferKey{ID: payer.deriveTransferID("voided")}, 0)); strings.Contains(string(ending.Transfer.Reference), "AC04") {
+		if ending := require.Value(f.newClient(0).GetEnding(f.Context(), protocol.TransferKey{ID: payer.ids.DeriveTransferID("voided")}, 0)); strings.Contains(string(ending.Transfer.Reference), "AC04") {
 			f.Error("the ledger has the reason in the clear")
 		}
 
@@ -216,7 +216,7 @@ func TestReservationCountsAgainstTheDailyLimitUntilItsEnding(t *testing.T) {
 func TestReservationListHasEachOpenOneOnce(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer, forgetful := f.newConnector(0), f.newConnector(1)
-		forgetful.payer.tracker = pending.NewTracker(forgetful.payer.lifetime, forgetful.ledger, 1, 2000)
+		forgetful.finder.Tracker = pending.NewTracker(forgetful.payer.lifetime, forgetful.ledger, 1, 2000)
 		readers := []*testConnector{f.newConnector(1), forgetful, nil}
 		var expected, actual []string
 		cursor, readCount := "0", 0
@@ -233,7 +233,7 @@ func TestReservationListHasEachOpenOneOnce(t *testing.T) {
 			var requests []string
 			for index := range 9 {
 				key := fmt.Sprint(round, "-", index)
-				requests, expected = append(requests, buildReservation(key, "1", time.Hour)), append(expected, payer.deriveTransferID(key).String())
+				requests, expected = append(requests, buildReservation(key, "1", time.Hour)), append(expected, payer.ids.DeriveTransferID(key).String())
 			}
 			payer.requireResponse("/v1/payment-batches", `{"payments": [`+strings.Join(requests, ",")+"]}", http.StatusOK)
 			time.Sleep(time.Second)

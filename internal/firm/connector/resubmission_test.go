@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 )
 
@@ -14,7 +15,7 @@ func TestResubmissionSettlesAtMostOnce(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const first, second, third = "/v1/iso20022?resubmission=1", "/v1/iso20022?resubmission=2", "/v1/iso20022?resubmission=3"
 		payer, payee := f.newConnector(0), f.newConnector(1)
-		amount := formatAmount(devnet.InitialBalance+100, usd)
+		amount := amounts.Format(devnet.InitialBalance+100, usd)
 		message := buildCreditTransfer(buildTransaction(1, amount), buildTransaction(2, "1"))
 		statusRequest := buildStatusRequest("pacs.008.001.09", time.Now(), formatOriginal(1, 1))
 		payer.requireStatusesAt(first, message, "PDNG NARR, PDNG NARR")
@@ -30,7 +31,7 @@ func TestResubmissionSettlesAtMostOnce(t *testing.T) {
 
 		// Funds for two payments arrive.
 		for _, debit := range []string{"F0-1", "F0-2"} {
-			payer.requireResponse("/v1/payments", strings.Replace(buildPayment(debit, "F0-0", formatAmount(devnet.InitialBalance, usd)), `"debit_account": "F0-1"`, `"debit_account": "`+debit+`"`, 1), http.StatusOK)
+			payer.requireResponse("/v1/payments", strings.Replace(buildPayment(debit, "F0-0", amounts.Format(devnet.InitialBalance, usd)), `"debit_account": "F0-1"`, `"debit_account": "`+debit+`"`, 1), http.StatusOK)
 		}
 		payer.requireStatuses(message, "RJCT AM04, ACSC")
 		payer.requireStatusesAt(first, message, "RJCT AM04, ACSC")
@@ -63,7 +64,7 @@ func TestResubmissionSettlesAtMostOnce(t *testing.T) {
 func TestRejectionBeforeAResubmissionIsNotReportedAfterIt(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer, lagging := f.newConnector(0), f.newConnectorWith(f.buildClientConfig(0, 3))
-		message := buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd)))
+		message := buildCreditTransfer(buildTransaction(1, amounts.Format(devnet.InitialBalance+100, usd)))
 		statusRequest, statusTarget := buildStatusRequest("pacs.008.001.09", time.Now(), formatOriginal(1, 1)), "/v1/payments/"+formatUETR(1)
 		payer.requireStatuses(message, "RJCT AM04")
 		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
@@ -90,7 +91,7 @@ func TestRejectionBeforeAResubmissionIsNotReportedAfterIt(t *testing.T) {
 func TestStatusRequestWaitsForAResubmissionInFlight(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer, other := f.newConnector(0), f.newConnectorWith(f.buildClientConfig(0, 3))
-		message := buildCreditTransfer(buildTransaction(1, formatAmount(devnet.InitialBalance+100, usd)))
+		message := buildCreditTransfer(buildTransaction(1, amounts.Format(devnet.InitialBalance+100, usd)))
 		payer.requireStatuses(message, "RJCT AM04")
 		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
 		payer.requireStatusesAt("/v1/iso20022?resubmission=1&wait_ms=0", message, "PDNG")

@@ -4,7 +4,11 @@ import (
 	"context"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -18,43 +22,43 @@ type original struct {
 }
 
 // resolveReturn makes in.transfer the return of in.original, sets in.denial, or returns why it cannot.
-func (c *Connector) resolveReturn(ctx context.Context, caller *token, in *instruction) *outcome {
+func (c *Connector) resolveReturn(ctx context.Context, caller *tokens.Token, in *instruction) *finality.Outcome {
 	key := in.original.key
-	record, err := c.payer.lookUpTransfer(ctx, key)
-	if found := (&ledgerPayment{key: key, record: record}); record != nil && err == nil {
-		err = c.applyEnding(ctx, found)
-		record = found.record
+	record, err := c.finder.LookUpTransfer(ctx, key)
+	if found := (&lookup.Payment{Key: key, Record: record}); record != nil && err == nil {
+		err = c.finder.ApplyEnding(ctx, found)
+		record = found.Record
 	}
 	// A validator hides every transfer of another firm that has not paid this one.
 	if err != nil && client.GetCode(err) != client.CodeForbidden {
-		return new(newFailure(client.CodeUnavailable, "look up the original: %v", err))
+		return new(finality.NewFailure(client.CodeUnavailable, "look up the original: %v", err))
 	}
 	// The original may settle later, or in a block that this validator lacks. A payee must not learn of a rejected one.
 	if record == nil || record.Status != client.StatusSettled || record.Transfer == nil || record.Transfer.Credit.Firm() != c.firm || pending.SettlesStart(record.Transfer) && record.Transfer.GetPaymentKey() != key {
-		return new(newFailure(CodeUnknownOriginal, "up to height %d, firm %d has made no payment %s to this firm", c.ledger.MinHeight(), key.Firm, key.ID))
+		return new(finality.NewFailure(finality.CodeUnknownOriginal, "up to height %d, firm %d has made no payment %s to this firm", c.ledger.MinHeight(), key.Firm, key.ID))
 	}
-	if problem := caller.checkOriginal(record.Transfer); problem != nil {
+	if problem := caller.CheckOriginal(record.Transfer); problem != nil {
 		in.denial = problem
 		return nil
 	}
 	refusal := in.applyOriginal(record.Transfer)
 	if refusal != nil && in.original.mayBeOther {
-		refusal.status = client.StatusPending
+		refusal.Status = client.StatusPending
 	}
 	return refusal
 }
 
 // applyOriginal makes in.transfer the return of settled, or returns why it cannot be one.
-func (in *instruction) applyOriginal(settled *protocol.Transfer) *outcome {
+func (in *instruction) applyOriginal(settled *protocol.Transfer) *finality.Outcome {
 	if !settled.Kind.IsReturnable() {
-		return newRefusal(CodeUnknownOriginal, "payment %s has kind %s, which cannot be returned", settled.ID, settled.Kind)
+		return finality.NewRefusal(finality.CodeUnknownOriginal, "payment %s has kind %s, which cannot be returned", settled.ID, settled.Kind)
 	}
 	transfer := protocol.NewReturn(in.transfer.ID, settled, in.transfer.Amount, nil)
 	switch {
 	case transfer.Currency != in.transfer.Currency:
-		return newRefusal(client.CodeCurrencyMismatch, "the return is in %s, but the original is in %s", in.transfer.Currency, transfer.Currency)
+		return finality.NewRefusal(client.CodeCurrencyMismatch, "the return is in %s, but the original is in %s", in.transfer.Currency, transfer.Currency)
 	case in.original.hasAccounts && (transfer.Debit != in.transfer.Debit || transfer.Credit != in.transfer.Credit):
-		return newRefusal(CodeUnknownOriginal, "payment %s can only be returned from %s to %s", settled.ID, transfer.Debit, transfer.Credit)
+		return finality.NewRefusal(finality.CodeUnknownOriginal, "payment %s can only be returned from %s to %s", settled.ID, transfer.Debit, transfer.Credit)
 	}
 	in.transfer, in.hasDebit = transfer, true
 	return nil
@@ -62,12 +66,46 @@ func (in *instruction) applyOriginal(settled *protocol.Transfer) *outcome {
 
 // signReturn reads the proof of the original, which the transaction carries.
 func (p *payer) signReturn(ctx context.Context, transfer *protocol.Transfer, deadline protocol.Time) (*protocol.Transaction, error) {
-	if err := p.lookups.Acquire(ctx, 1); err != nil {
+	if err := p.finder.Lookups.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer p.lookups.Release(1)
+	defer p.finder.Lookups.Release(1)
 	return p.ledger.SignReturn(ctx, client.Return{
 		ID: transfer.ID, Original: protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *transfer.ReturnOf}, Amount: transfer.Amount, Reference: transfer.Reference,
 		Deadline: deadline,
 	})
+}
+
+// identifyOriginal sets in.original from a pacs.004, or in.denial if caller may not return that payment.
+func (c *Connector) identifyOriginal(ctx context.Context, caller *tokens.Token, in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
+	if account, unknown := c.routingTable.Load().ResolveAccount(transaction.GetSender(), in.transfer.Currency, ""); unknown == nil {
+		if reason := c.checkSender(account); reason != nil {
+			return reason
+		}
+	}
+	if in.denial = caller.CheckRight(tokens.RightReturn); in.denial != nil {
+		return nil
+	}
+	found, reason := c.finder.FindOriginal(ctx, caller, transaction, in.transfer.Currency)
+	if reason != nil {
+		return reason
+	}
+	if in.denial = caller.CheckOriginal(found.Record.Transfer); in.denial != nil {
+		return nil
+	}
+	transfer, references := found.Record.Transfer, &transaction.References
+	if stated := transaction.GetReceiver().Agent.LedgerAccount; stated != "" && stated != transfer.Debit.String() {
+		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidCreditorBank, "the receiver is %s, but the original was paid from %s", stated, transfer.Debit)
+	}
+	if stated := transaction.GetSender().Agent.LedgerAccount; stated != "" && stated != transfer.Credit.String() {
+		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidDebtorBank, "the sender is %s, but the original was paid to %s", stated, transfer.Credit)
+	}
+	isUnique := transaction.Original.UETR != "" || found.HasPosition(transaction.Original.ClearingReference)
+	if references.TransactionID == "" && references.GetMessageID() == "" && in.transfer.Amount < transfer.Amount {
+		reason := iso20022.NewReason(iso20022.ReasonMissingElement, "MsgId is %s, so a partial return needs a RtrId to tell it from another", references.MessageID)
+		reason.IsTemporary = !isUnique
+		return reason
+	}
+	in.original = &original{key: found.Key, mayBeOther: !isUnique}
+	return nil
 }

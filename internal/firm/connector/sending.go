@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -16,7 +18,7 @@ const (
 	// So a lone payment does not wait, and under load many share a sync and a goroutine.
 	commitIntervalPerPayment = 8 * time.Microsecond
 	maxCommitInterval        = 10 * time.Millisecond
-	// conflictsPerResolver keeps the goroutines for a retried batch within its openPaymentBytes.
+	// conflictsPerResolver keeps the goroutines for a retried batch within its OpenPaymentBytes.
 	conflictsPerResolver = 64
 )
 
@@ -42,7 +44,7 @@ func (p *payer) commitAdmissions() {
 	var singles []*payment
 	for _, admitted := range admissions {
 		if err := p.auditLog.Sync(admitted.auditBatch); err != nil {
-			p.failPayments(admitted, admitted.payments, newUnsentFailure(client.CodeUnavailable, "%v", err))
+			p.failPayments(admitted, admitted.payments, finality.NewUnsentFailure(client.CodeUnavailable, "%v", err))
 		} else if (len(admitted.payments) == 1 || admitted.payments[0].transfer.Kind.IsSignedEnding()) && admitted.blocker == (protocol.TransferID{}) {
 			// A request's endings draw on no funds, so they have no order.
 			for _, single := range admitted.payments {
@@ -77,7 +79,7 @@ func (p *payer) sendBatch(admitted *admission) {
 	p.sendPayments(ordered, p.ledger.SendInOrder)
 }
 
-func (p *payer) failPayments(admitted *admission, payments []*payment, failure outcome) {
+func (p *payer) failPayments(admitted *admission, payments []*payment, failure finality.Outcome) {
 	for _, failed := range payments {
 		if failed.admission == admitted {
 			p.finishPayment(failed, failure)
@@ -88,9 +90,9 @@ func (p *payer) failPayments(admitted *admission, payments []*payment, failure o
 // holdPayments ends those of payments that admitted started, because earlierID precedes them and has no outcome. One
 // that an earlier request has paid gets its outcome.
 func (p *payer) holdPayments(admitted *admission, payments []*payment, earlierID protocol.TransferID) {
-	_ = p.forEachWithTimeout(p.lifetime, len(payments), func(ctx context.Context, index int) error {
+	_ = p.finder.ForEachWithTimeout(p.lifetime, len(payments), func(ctx context.Context, index int) error {
 		if held := payments[index]; held.admission == admitted && !p.finishIfDecided(ctx, held) {
-			p.finishPayment(held, newUnsentFailure(CodeEarlierPaymentPending, "payment %s precedes this one, and has no outcome", earlierID))
+			p.finishPayment(held, finality.NewUnsentFailure(finality.CodeEarlierPaymentPending, "payment %s precedes this one, and has no outcome", earlierID))
 		}
 		return nil
 	})
@@ -98,13 +100,13 @@ func (p *payer) holdPayments(admitted *admission, payments []*payment, earlierID
 
 // finishIfDecided gives unsent the final outcome that the ledger has for its key, and reports whether there is one.
 func (p *payer) finishIfDecided(ctx context.Context, unsent *payment) bool {
-	ctx, cancel := context.WithTimeout(ctx, ledgerReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lookup.ReadTimeout)
 	defer cancel()
 	result, isFound := p.readFirstOutcome(ctx, unsent.transfer.ID, unsent.fingerprint)
-	if !isFound || result.status == client.StatusPending {
+	if !isFound || result.Status == client.StatusPending {
 		return false
 	}
-	result.hasNoEffect = true
+	result.HasNoEffect = true
 	p.finishPayment(unsent, result)
 	return true
 }
@@ -190,7 +192,7 @@ func (p *payer) followPayments(payments []*payment, send sendFunc) {
 	defer close(conflicts)
 	reports, err := send(ctx, transfers, func(index int, report client.Outcome) {
 		if report.Code != client.CodeIDConflict {
-			result := convertReport(&report)
+			result := finality.ConvertReport(&report)
 			group.addTask(func() { p.finishPayment(payments[index], result) })
 			return
 		}
@@ -205,7 +207,7 @@ func (p *payer) followPayments(payments []*payment, send sendFunc) {
 	})
 	for index, report := range reports {
 		if report.Status == client.StatusPending {
-			p.finishPayment(payments[index], newFailure(client.CodeUnavailable, "%v", err))
+			p.finishPayment(payments[index], finality.NewFailure(client.CodeUnavailable, "%v", err))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/ordering"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -79,14 +80,14 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 			p.sendRound(own, round)
 		}
 		for _, sent := range sequence[:count] {
-			if <-sent.done; sent.outcome.code == client.CodeUnavailable || sent.outcome.code == CodeEarlierPaymentPending {
+			if <-sent.done; sent.outcome.Code == client.CodeUnavailable || sent.outcome.Code == finality.CodeEarlierPaymentPending {
 				p.holdPayments(admitted, sequence[count:], sent.transfer.ID)
 				return
-			} else if sent.outcome.status == client.StatusPending {
+			} else if sent.outcome.Status == client.StatusPending {
 				skippedAmount, skippedID = skippedAmount.Add(sent.transfer.Amount), sent.transfer.ID
-			} else if sent.outcome.status == client.StatusQueued {
+			} else if sent.outcome.Status == client.StatusQueued {
 				clear(isQueueClear)
-			} else if sent.transfer.Kind == protocol.TransferQueueable && sent.outcome.status == client.StatusSettled && sent.outcome.position.Height > knownHeight {
+			} else if sent.transfer.Kind == protocol.TransferQueueable && sent.outcome.Status == client.StatusSettled && sent.outcome.Position.Height > knownHeight {
 				isQueueClear[sent.transfer.Priority] = true
 			}
 		}

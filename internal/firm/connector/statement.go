@@ -11,6 +11,10 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 )
 
@@ -28,7 +32,7 @@ func (c *Connector) parseStatementQuery(call *call) (query client.StatementQuery
 	if !call.query.Has("account") || query.Account.Firm() != c.firm {
 		call.failParameter("account is %.40q, expected an account of firm %d", call.query.Get("account"), c.firm)
 	}
-	if problem := call.token.checkAccount(query.Account); problem != nil && call.parameterErr == nil {
+	if problem := call.token.CheckAccount(query.Account); problem != nil && call.parameterErr == nil {
 		return query, problem
 	}
 	return query, call.parameterErr
@@ -49,11 +53,11 @@ func (c *Connector) getIntradayReport(call *call) error {
 		return err
 	}
 	if !call.query.Has("from_time") {
-		ctx, cancel := call.newContext(ledgerReadTimeout)
+		ctx, cancel := call.newContext(lookup.ReadTimeout)
 		defer cancel()
 		status, err := c.ledger.GetStatus(ctx)
 		if err != nil {
-			return convertLedgerError(err)
+			return problems.ConvertLedgerError(err)
 		}
 		query.FromTime = time.UnixMilli(int64(status.LedgerTime)).UTC().Truncate(24 * time.Hour)
 	}
@@ -64,18 +68,18 @@ func (c *Connector) getIntradayReport(call *call) error {
 func (c *Connector) writeStatement(call *call, query client.StatementQuery, isIntraday bool) error {
 	ctx, cancel := context.WithCancel(call.request.Context())
 	defer cancel()
-	startTimer := time.AfterFunc(ledgerReadTimeout, cancel)
+	startTimer := time.AfterFunc(lookup.ReadTimeout, cancel)
 	source, sink := io.Pipe()
 	defer source.Close()
 	go func() { sink.CloseWithError(c.ledger.WriteStatement(ctx, query, client.MediaTypeJSON, sink)) }()
 	decoder := json.NewDecoder(source)
 	summary, err := decodeStatementSummary(decoder)
 	if err != nil {
-		return convertLedgerError(err)
+		return problems.ConvertLedgerError(err)
 	}
 	statement, err := c.describeStatement(ctx, &query, summary)
 	if startTimer.Stop(); err != nil {
-		return convertLedgerError(err)
+		return problems.ConvertLedgerError(err)
 	}
 	if err := call.confirmToken(); err != nil {
 		return err
@@ -85,7 +89,7 @@ func (c *Connector) writeStatement(call *call, query client.StatementQuery, isIn
 	if isIntraday {
 		subject, statement.IsIntraday = "report", true
 	}
-	header := c.deriveHeader(c.firm, statement.ToTime, subject, summary.Account, summary.FromHeight, summary.ToHeight, query.FromTime.UnixNano(), query.ToTime.UnixNano())
+	header := c.ids.DeriveHeader(c.firm, statement.ToTime, subject, summary.Account, summary.FromHeight, summary.ToHeight, query.FromTime.UnixNano(), query.ToTime.UnixNano())
 	if err := c.writeEntries(ctx, decoder, iso20022.NewStatementWriter(authorizedWriter{call}, header, statement)); err != nil {
 		c.logger.Warn("statement is incomplete", "account", query.Account, "error", err)
 		panic(http.ErrAbortHandler) // A broken connection tells the caller, which has had status 200.
@@ -125,11 +129,11 @@ func decodeStatementSummary(decoder *json.Decoder) (*client.StatementSummary, er
 
 func (c *Connector) describeStatement(ctx context.Context, query *client.StatementQuery, summary *client.StatementSummary) (_ *iso20022.Statement, err error) {
 	statement := &iso20022.Statement{Account: summary.Account.String(), FromTime: query.FromTime, ToTime: query.ToTime}
-	statement.OpeningBalance, _ = formatMessageAmount(summary.OpeningBalance, summary.Currency)
-	statement.ClosingBalance, statement.Currency = formatMessageAmount(summary.ClosingBalance, summary.Currency)
+	statement.OpeningBalance, _ = amounts.FormatForMessage(summary.OpeningBalance, summary.Currency)
+	statement.ClosingBalance, statement.Currency = amounts.FormatForMessage(summary.ClosingBalance, summary.Currency)
 	for _, balance := range []string{statement.OpeningBalance, statement.ClosingBalance} {
 		if !iso20022.FitsAmount(balance) {
-			return nil, newProblem(client.CodeInvalidRequest, "the balance %s has more than the 18 digits of an ISO 20022 amount; read this period with 'dovetail account statement'", balance)
+			return nil, problems.New(client.CodeInvalidRequest, "the balance %s has more than the 18 digits of an ISO 20022 amount; read this period with 'dovetail account statement'", balance)
 		}
 	}
 	if statement.FromTime.IsZero() {
@@ -153,14 +157,11 @@ func (c *Connector) readBlockTime(ctx context.Context, height uint64) (time.Time
 	return time.UnixMilli(int64(block.Header.Timestamp)), nil
 }
 
-// parseBatchLength is the count of movements whose messages are parsed concurrently, which is most of the work.
-const parseBatchLength = 256
-
 func (c *Connector) writeEntries(ctx context.Context, decoder *json.Decoder, writer *iso20022.StatementWriter) error {
 	var counter entryCounter
 	for decoder.More() {
 		var sources []*client.Movement
-		for len(sources) < parseBatchLength && decoder.More() {
+		for len(sources) < lookup.ParseBatchLength && decoder.More() {
 			source := new(client.Movement)
 			if err := decoder.Decode(source); err != nil {
 				return err
@@ -186,13 +187,13 @@ func (c *Connector) writeEntryBatch(ctx context.Context, sources []*client.Movem
 		earlierCounts[index] = counter.addMovement(source)
 	}
 	var byteCount atomic.Int64
-	var outage lookupOutage
+	var outage delivery.LookupOutage
 	encodeEntry := func(index int) error {
-		read, err := c.readMovement(ctx, sources[index], &outage)
+		read, err := c.delivery.ReadMovement(ctx, sources[index], &outage)
 		if err != nil {
 			return err
 		}
-		entry, err := c.readEntry(ctx, read)
+		entry, err := c.delivery.ReadEntry(ctx, read)
 		if err == nil {
 			entry.EarlierCount = earlierCounts[index]
 			encoded[index] = entry.Encode()
@@ -200,7 +201,7 @@ func (c *Connector) writeEntryBatch(ctx context.Context, sources []*client.Movem
 		}
 		return err
 	}
-	err := forEachIndex(len(sources), func(index int) error {
+	err := lookup.ForEachIndex(len(sources), func(index int) error {
 		if byteCount.Load() > maxBatchBytes {
 			return nil
 		}

@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func encodeMovement(t *testing.T, source client.Movement) string {
-	document := iso20022.EncodeNotification(newRandomHeader(), []*iso20022.Entry{(&movement{Movement: &source}).buildEntry()})
+	document := iso20022.EncodeNotification(newRandomHeader(), []*iso20022.Entry{(&delivery.Movement{Movement: &source}).BuildEntry()})
 	validateDocument(t, document)
 	return string(document)
 }
@@ -26,7 +28,7 @@ func TestAmountIsNeverWrittenInTheWrongUnit(t *testing.T) {
 			t.Errorf("1250 minor units of %s give %s, expected %s", code, document, expected)
 		}
 	}
-	if text := formatAmount(1250, protocol.Currency([]byte("ZZZ"))); text != "1250 minor units" {
+	if text := amounts.Format(1250, protocol.Currency([]byte("ZZZ"))); text != "1250 minor units" {
 		t.Errorf("1250 minor units of an unknown currency give %q", text)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -44,10 +45,10 @@ func TestJSONPaymentMatchesOnlyTheMessageIDOfItsGeneratedMessage(t *testing.T) {
 			uetr + "<OrgnlTxRef>" + buildAgent("DbtrAgt", "<BICFI>BBBBUS33</BICFI>") + "</OrgnlTxRef>": "PDNG NARR",
 			sharedReference + uetr:              "PDNG NARR",
 			buildOriginalGroup("NONREF") + uetr: "PDNG NARR",
-			buildOriginalGroup(regexp.MustCompile(`<MsgId>(\w+)<`).FindStringSubmatch(generated)[1]) + uetr: "ACSC",
-			buildOriginalGroup("IN") + uetr + "<ClrSysRef>" + formatPosition(position) + "</ClrSysRef>":     "ACSC",
-			buildOriginalGroup("IN") + uetr + buildAgent("InstdAgt", "<BICFI>BBBBUS33</BICFI>"):             "PDNG NARR",
-			buildOriginalGroup("IN") + shortID + uetr:                                                       "PDNG NARR",
+			buildOriginalGroup(regexp.MustCompile(`<MsgId>(\w+)<`).FindStringSubmatch(generated)[1]) + uetr:         "ACSC",
+			buildOriginalGroup("IN") + uetr + "<ClrSysRef>" + identifiers.FormatPosition(position) + "</ClrSysRef>": "ACSC",
+			buildOriginalGroup("IN") + uetr + buildAgent("InstdAgt", "<BICFI>BBBBUS33</BICFI>"):                     "PDNG NARR",
+			buildOriginalGroup("IN") + shortID + uetr:                                                               "PDNG NARR",
 		} {
 			payer.requireStatuses(buildPlainStatusRequest(references), expected)
 		}

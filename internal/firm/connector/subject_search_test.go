@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 )
 
 func TestOtherReferencesTellApartManyPaymentsWithOneTxID(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		const count = maxCandidates + 1
+		const count = lookup.MaxCandidates + 1
 		payer, payee := f.newConnector(0), f.newConnector(1)
 		var transactions []string
 		for number := range count {
@@ -53,7 +55,7 @@ func TestPayeeIsToldWhichReferencesItsStatusRequestLacks(t *testing.T) {
 
 func TestResubmissionDuringASearchIsNoSecondPayment(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		payer, message := f.newConnector(0), buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", formatAmount(devnet.InitialBalance+100, usd), 0)
+		payer, message := f.newConnector(0), buildSharedReferenceMessage("A1", "AAAAUS33", "BBBBUS33", amounts.Format(devnet.InitialBalance+100, usd), 0)
 		payer.requireStatuses(message, "RJCT AM04")
 		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
 		var isResubmitted atomic.Bool

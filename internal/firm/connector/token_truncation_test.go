@@ -7,22 +7,23 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // newTokenLoader returns a function that replaces one connector's token file, and returns the token of testToken or nil.
-func newTokenLoader(t *testing.T) func(text string) (*token, error) {
+func newTokenLoader(t *testing.T) func(text string) (*tokens.Token, error) {
 	loaded := &Connector{config: Config{AuditDirectory: "audit", ConnectorCount: 1, TokenFile: filepath.Join(t.TempDir(), "token")}}
-	return func(text string) (*token, error) {
+	return func(text string) (*tokens.Token, error) {
 		require.NoError(t, os.WriteFile(loaded.config.TokenFile, []byte(text), keys.SecretMode))
 		err := loaded.loadTokens()
 		return (*loaded.tokens.Load())[sha256.Sum256([]byte(testToken))], err
 	}
 }
 
-func exceedsLimits(actual, bound limitsByCurrency) bool {
+func exceedsLimits(actual, bound tokens.LimitsByCurrency) bool {
 	for currency, amount := range actual {
 		if bound != nil && amount > bound[currency] {
 			return true
@@ -42,15 +43,15 @@ func TestTruncatedTokenFileGrantsNoMoreThanTheCompleteOne(t *testing.T) {
 		complete, runningLoader := require.Value(newTokenLoader(t)(text)), newTokenLoader(t)
 		require.Value(runningLoader(text))
 		for length := range len(text) {
-			for _, loadTokens := range []func(string) (*token, error){newTokenLoader(t), runningLoader} {
+			for _, loadTokens := range []func(string) (*tokens.Token, error){newTokenLoader(t), runningLoader} {
 				actual, _ := loadTokens(text[:length])
 				if actual == nil {
 					continue
 				}
-				isWider := actual.rights&^complete.rights != 0 || exceedsLimits(actual.paymentLimits, complete.paymentLimits) || exceedsLimits(actual.dailyLimits, complete.dailyLimits)
+				isWider := actual.Rights&^complete.Rights != 0 || exceedsLimits(actual.PaymentLimits, complete.PaymentLimits) || exceedsLimits(actual.DailyLimits, complete.DailyLimits)
 				for number := range uint64(400) {
 					account := protocol.NewAccountID(0, number)
-					isWider = isWider || actual.hasAccount(account) && !complete.hasAccount(account)
+					isWider = isWider || actual.HasAccount(account) && !complete.HasAccount(account)
 				}
 				if isWider {
 					t.Errorf("%q grants more than the line with %q", text[:length], options)

@@ -2,9 +2,14 @@ package connector
 
 import (
 	"net/http"
-	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/markers"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -45,8 +50,8 @@ func convertAccount(account *client.Account, isSuspended bool) Account {
 		available = 0
 	}
 	return Account{
-		ID: account.ID, Currency: account.Currency, Balance: formatAmount(account.Balance, account.Currency), CreditLimit: formatAmount(account.CreditLimit, account.Currency),
-		Reserved: formatAmount(account.Reserved, account.Currency), Available: formatAmount(available, account.Currency), IsClosed: account.IsClosed, Height: account.Height, StaleMillis: account.StaleMillis,
+		ID: account.ID, Currency: account.Currency, Balance: amounts.Format(account.Balance, account.Currency), CreditLimit: amounts.Format(account.CreditLimit, account.Currency),
+		Reserved: amounts.Format(account.Reserved, account.Currency), Available: amounts.Format(available, account.Currency), IsClosed: account.IsClosed, Height: account.Height, StaleMillis: account.StaleMillis,
 	}
 }
 
@@ -55,40 +60,23 @@ const maxAmount protocol.Amount = 1<<63 - 1
 func (c *Connector) getAccount(call *call) error {
 	var id protocol.AccountID
 	if err := id.UnmarshalText([]byte(call.request.PathValue("account"))); err != nil || id.Firm() != c.firm {
-		return newProblem(client.CodeInvalidRequest, "the account is %.40q, expected one of firm %d, such as F%[2]d-1", call.request.PathValue("account"), c.firm)
+		return problems.New(client.CodeInvalidRequest, "the account is %.40q, expected one of firm %d, such as F%[2]d-1", call.request.PathValue("account"), c.firm)
 	}
-	if problem := call.token.checkAccount(id); problem != nil {
+	if problem := call.token.CheckAccount(id); problem != nil {
 		return problem
 	}
-	ctx, cancel := call.newContext(ledgerReadTimeout)
+	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
 	account, err := c.ledger.GetAccount(ctx, id)
 	if err != nil {
-		return convertLedgerError(err)
+		return problems.ConvertLedgerError(err)
 	}
-	isSuspended, err := c.keyring.isFirmSuspended(ctx)
+	isSuspended, err := c.keyring.IsFirmSuspended(ctx)
 	if err != nil {
-		return convertLedgerError(err)
+		return problems.ConvertLedgerError(err)
 	}
 	call.writeJSON(http.StatusOK, client.MediaTypeJSON, convertAccount(account, isSuspended))
 	return nil
-}
-
-// findNextAccount returns the token's first account of firm with at least number.
-func (t *token) findNextAccount(firm protocol.FirmID, number uint64) (_ uint64, exists bool) {
-	if t.accounts == nil {
-		return number, true
-	}
-	var candidates []uint64
-	for _, accounts := range t.accounts {
-		if first := max(accounts.first, protocol.NewAccountID(firm, number)); first <= accounts.last && first.Firm() == firm {
-			candidates = append(candidates, first.Number())
-		}
-	}
-	if len(candidates) == 0 {
-		return 0, false
-	}
-	return slices.Min(candidates), true
 }
 
 func (c *Connector) listAccounts(call *call) error {
@@ -97,23 +85,23 @@ func (c *Connector) listAccounts(call *call) error {
 		return call.parameterErr
 	}
 	var response AccountPage
-	if first, exists := call.token.findNextAccount(c.firm, cursor); exists {
-		ctx, cancel := call.newContext(ledgerReadTimeout)
+	if first, exists := call.token.FindNextAccount(c.firm, cursor); exists {
+		ctx, cancel := call.newContext(lookup.ReadTimeout)
 		defer cancel()
 		page, err := c.ledger.ListAccounts(ctx, c.firm, first, limit)
 		if err != nil {
-			return convertLedgerError(err)
+			return problems.ConvertLedgerError(err)
 		}
-		isSuspended, err := c.keyring.isFirmSuspended(ctx)
+		isSuspended, err := c.keyring.IsFirmSuspended(ctx)
 		if err != nil {
-			return convertLedgerError(err)
+			return problems.ConvertLedgerError(err)
 		}
 		for index := range page.Accounts {
-			if call.token.hasAccount(page.Accounts[index].ID) {
+			if call.token.HasAccount(page.Accounts[index].ID) {
 				response.Accounts = append(response.Accounts, convertAccount(&page.Accounts[index], isSuspended))
 			}
 		}
-		if next, exists := call.token.findNextAccount(c.firm, page.Next); exists && page.HasMore {
+		if next, exists := call.token.FindNextAccount(c.firm, page.Next); exists && page.HasMore {
 			response.Next, response.HasMore = client.Cursor(next), true
 		}
 	}
@@ -139,7 +127,7 @@ func (c *Connector) listRejectedPayments(call *call) error {
 	if call.parseText("cursor", &query.Cursor); call.parameterErr != nil {
 		return call.parameterErr
 	}
-	for reservedBytes := call.memory.byteCount; ; {
+	for reservedBytes := call.memory.ByteCount; ; {
 		response, readCount, err := c.readRejectedPage(call, query)
 		if err == nil {
 			call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
@@ -149,31 +137,31 @@ func (c *Connector) listRejectedPayments(call *call) error {
 		}
 		// Only a validator's page has a cursor, so a page that needs too much memory or time is read again, shorter.
 		query.Limit = min(readCount, query.Limit-1)/2 + 1
-		_ = call.memory.resize(reservedBytes)
+		_ = call.memory.Resize(reservedBytes)
 	}
 }
 
 // readRejectedPage returns with an error the count of records before the one that failed.
 func (c *Connector) readRejectedPage(call *call, query client.ListQuery) (_ *RejectedPage, readCount int, _ error) {
-	ctx, cancel := call.newContext(ledgerReadTimeout)
+	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
 	page, err := c.ledger.ListRejections(ctx, c.firm, query)
 	if err != nil {
-		return nil, 0, convertLedgerError(err)
+		return nil, 0, problems.ConvertLedgerError(err)
 	}
-	response, outage := &RejectedPage{Next: page.Next, HasMore: page.HasMore}, new(lookupOutage)
+	response, outage := &RejectedPage{Next: page.Next, HasMore: page.HasMore}, new(delivery.LookupOutage)
 	for index, record := range page.Transfers {
-		if record.Transfer == nil || IsMarker(record.Transfer) || record.Transfer.Kind.IsSignedEnding() || !call.token.hasAccount(getControlledAccount(record.Transfer)) {
+		if record.Transfer == nil || markers.IsMarker(record.Transfer) || record.Transfer.Kind.IsSignedEnding() || !call.token.HasAccount(tokens.GetControlledAccount(record.Transfer)) {
 			continue
 		}
-		rejected, err := c.readMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)
+		rejected, err := c.delivery.ReadMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)
 		if err == nil {
-			err = call.reserveContent(&rejected.content)
+			err = call.reserveContent(&rejected.Content)
 		}
 		if err != nil {
 			return nil, index, err
 		}
-		response.Payments = append(response.Payments, RejectedPayment{IncomingPayment: rejected.describePayment(), Result: record.Result})
+		response.Payments = append(response.Payments, RejectedPayment{IncomingPayment: describePayment(rejected), Result: record.Result})
 	}
 	return response, 0, nil
 }

@@ -63,7 +63,7 @@ func TestAgentFundsOnceAndSeesItsLimit(t *testing.T) {
 		}
 		f.newConnector(1).requireResponse("/v1/fundings", "", http.StatusOK, `"kind":"defunding","account":"F1-1","currency":"USD","amount":"30.00","agent_firm":0`, "wire 7731")
 		for _, target := range []string{"/v1/iso20022/camt.053?account=F1-1", "/v1/iso20022/camt.054"} {
-			f.newConnector(1).requireResponse(target, "", http.StatusOK, "<Ustrd>wire 7731<", "<UETR>"+funder.deriveTransferID("a").String()+"<")
+			f.newConnector(1).requireResponse(target, "", http.StatusOK, "<Ustrd>wire 7731<", "<UETR>"+funder.ids.DeriveTransferID("a").String()+"<")
 		}
 	})
 }

@@ -5,14 +5,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []outcome {
+func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []finality.Outcome {
 	ctx, cancel := c.newContext(wait)
 	defer cancel()
-	outcomes := make([]outcome, len(payments))
+	outcomes := make([]finality.Outcome, len(payments))
 	for index, started := range payments {
 		select {
 		case <-started.done:
@@ -25,7 +27,7 @@ func (c *call) waitForOutcomes(payments []*payment, wait time.Duration) []outcom
 
 // encodeFunc returns the response for an outcome. It must not use the request, and may read the ledger only for a
 // conflict or for insufficient funds, because any other outcome arrives on a goroutine that many payments share.
-type encodeFunc func(outcome) (status int, mediaType string, body []byte)
+type encodeFunc func(finality.Outcome) (status int, mediaType string, body []byte)
 
 // waiter is a request that waits for a payment without a goroutine.
 type waiter struct {
@@ -51,12 +53,12 @@ func (c *Connector) respondAfterOutcome(call *call, awaited *payment, wait time.
 	detached := call.detach()
 	write := func(status int, mediaType string, body []byte) {
 		detached.writeBody(status, mediaType, body)
-		detached.memory.release()
+		detached.memory.Release()
 		finish()
 	}
 	respond := func() {
 		result := awaited.getOutcome()
-		if result.result == protocol.ResultInsufficientFunds {
+		if result.Result == protocol.ResultInsufficientFunds {
 			go func() { write(encode(result)) }()
 		} else if status, mediaType, body := encode(result); len(body) > h2server.MaxBufferedBytes {
 			go write(status, mediaType, body) // A caller that does not read must not delay the outcomes of others.
@@ -74,9 +76,9 @@ func (c *Connector) respondAfterOutcome(call *call, awaited *payment, wait time.
 
 // detach returns a call that has the writer, and the part of the memory that the response needs.
 func (c *call) detach() *call {
-	_ = c.memory.resize(min(c.memory.byteCount, 2*outcomeBytes))
+	_ = c.memory.Resize(min(c.memory.ByteCount, 2*memory.OutcomeBytes))
 	detached := &call{writer: c.writer, memory: c.memory}
-	c.memory.byteCount = 0
+	c.memory.ByteCount = 0
 	return detached
 }
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/firm/connector"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/markers"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -51,11 +51,11 @@ func (m *marker) hasDeadline() bool { return m.RunID != "" }
 func (m *marker) getDeadline() time.Time { return m.certified.getTime().Add(leaseMargin + m.Expiry) }
 
 func newMarkerTransfer(firm protocol.FirmID) protocol.Transfer {
-	return connector.NewMarkerTransfer(firm)
+	return markers.NewTransfer(firm)
 }
 
 // IsMarker reports whether transfer is a marker, such as the record of a run of a payment file, and is no payment.
-func IsMarker(transfer *protocol.Transfer) bool { return connector.IsMarker(transfer) }
+func IsMarker(transfer *protocol.Transfer) bool { return markers.IsMarker(transfer) }
 
 func (r *Run) hashBatchName(name string) protocol.Hash {
 	return r.options.Client.Network.Digest("payment-batch-name", []byte(name))

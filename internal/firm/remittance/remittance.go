@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/firm/connector"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -20,7 +20,7 @@ var ErrReadRegistry = errors.New("read the published encryption keys")
 const plaintextAdvice = "or pass --plaintext-references, with which every firm can read the reference for ever"
 
 // MaxTextBytes bounds a reference before encryption.
-var MaxTextBytes = envelope.MaxPlaintextBytes - len(connector.EncodeRemittance("x")) + 1
+var MaxTextBytes = envelope.MaxPlaintextBytes - len(customerdata.EncodeRemittance("x")) + 1
 
 // Keyring holds a firm's private encryption keys. It is safe for concurrent use.
 type Keyring struct {
@@ -51,7 +51,7 @@ func (k *Keyring) Decrypt(transfer *protocol.Transfer) error {
 	}
 	var text string
 	if err == nil {
-		text, err = connector.DecodeRemittance(plaintext)
+		text, err = customerdata.DecodeRemittance(plaintext)
 	}
 	if err != nil {
 		return fmt.Errorf("the reference of %s: %w", transfer.ID, err)
@@ -130,7 +130,7 @@ func (e *Encrypter) Prepare(transfer *protocol.Transfer) error {
 // Encrypt replaces the reference of a transfer that passed Prepare, whose other fields must be final. It is safe for concurrent use.
 func (e *Encrypter) Encrypt(transfer *protocol.Transfer) {
 	if len(transfer.Reference) > 0 {
-		transfer.Reference = e.sealersByPayee[transfer.Credit.Firm()].Seal(*transfer, connector.EncodeRemittance(string(transfer.Reference)))
+		transfer.Reference = e.sealersByPayee[transfer.Credit.Firm()].Seal(*transfer, customerdata.EncodeRemittance(string(transfer.Reference)))
 	}
 }
 

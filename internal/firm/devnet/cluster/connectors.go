@@ -14,7 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/firm/connector"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -120,7 +121,7 @@ func publishEncryptionKey(ctx context.Context, config client.Config, firm protoc
 
 // ensureRoutingTable gives account 0 of each firm a fictitious BIC, unless there is a table.
 func (c *Cluster) ensureRoutingTable() error {
-	lines := []string{connector.RoutingTableHeader}
+	lines := []string{routing.Header}
 	for _, firm := range c.Genesis.State.Firms {
 		lines = append(lines, fmt.Sprintf("bic,DV%02dUS00,%s,%s", firm.ID, devnet.Currency, protocol.NewAccountID(firm.ID, 0)))
 	}
@@ -137,7 +138,7 @@ func createUnlessExists(path, text string) error {
 // startConnector uses freeAddress only if the firm's connector has no address from an earlier run.
 func (c *Cluster) startConnector(executable string, firm protocol.FirmID, freeAddress string) error {
 	tokenPath, urlPath := devnet.GetConnectorPath(c.Directory, firm, "token"), devnet.GetConnectorPath(c.Directory, firm, "url")
-	if err := errors.Join(connector.EnsureTokenFile(tokenPath), createUnlessExists(urlPath, "http://"+freeAddress)); err != nil {
+	if err := errors.Join(tokens.EnsureFile(tokenPath), createUnlessExists(urlPath, "http://"+freeAddress)); err != nil {
 		return err
 	}
 	data, err := os.ReadFile(urlPath)

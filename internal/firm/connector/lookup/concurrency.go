@@ -1,0 +1,65 @@
+package lookup
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lazytimeout"
+)
+
+// MaxWorkersPerRequest bounds the parts of one request that parse messages or read the ledger at the same time.
+const MaxWorkersPerRequest = 8
+
+// ForEachIndex calls visit concurrently for the indexes below count. It stops at the first error, and returns it.
+func ForEachIndex(count int, visit func(index int) error) error {
+	if count == 1 {
+		return visit(0)
+	}
+	var group errgroup.Group
+	var nextIndex atomic.Int64
+	for range min(count, MaxWorkersPerRequest) {
+		group.Go(func() error {
+			for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
+				if err := visit(index); err != nil {
+					nextIndex.Store(int64(count))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// ForEachWithTimeout is ForEachIndex for visits that read the ledger, with the context of NewReadContext.
+func (f *Finder) ForEachWithTimeout(parent context.Context, count int, visit func(ctx context.Context, index int) error) error {
+	ctx, cancel := f.NewReadContext(parent, count)
+	defer cancel()
+	return ForEachIndex(count, func(index int) error { return visit(ctx, index) })
+}
+
+// NewReadContext returns the context for the reads of count payments. For several, it ends only once no lookup has had
+// an answer for ReadTimeout. So a large request completes at any latency, and a failed validator costs one timeout.
+func (f *Finder) NewReadContext(parent context.Context, count int) (context.Context, context.CancelFunc) {
+	if count <= 1 {
+		return lazytimeout.New(parent, ReadTimeout)
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		for delay := ReadTimeout; delay > 0; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(delay):
+			}
+			if delay = 0; f.lastReadTime.Load() != nil {
+				delay = time.Until(f.lastReadTime.Load().Add(ReadTimeout))
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
+}

@@ -1,0 +1,91 @@
+// Package lookup finds the payment that a key, a return, a status request or an answer names, at its latest attempt and with its ending.
+package lookup
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
+	"github.com/dovetail-clearing/dovetail/protocol"
+)
+
+const (
+	// ReadTimeout bounds a request's reads of the ledger.
+	ReadTimeout = 15 * time.Second
+	// MaxConcurrentLookups leaves half of a firm's concurrent proofs and feeds at a validator to other readers.
+	MaxConcurrentLookups = 32
+)
+
+// Config has the parts of a connector that a finder reads.
+type Config struct {
+	Firm         protocol.FirmID
+	IDs          identifiers.Deriver
+	Ledger       *client.Client
+	Keyring      *customerdata.Keyring
+	Tracker      *pending.Tracker
+	RoutingTable *atomic.Pointer[routing.Table]
+	// IsOpen reports whether this connector is sending the firm's payment with an ID.
+	IsOpen func(protocol.TransferID) bool
+	Logger *slog.Logger
+}
+
+// Finder is safe for concurrent use.
+type Finder struct {
+	Config
+	lifetime context.Context
+	// Lookups has MaxConcurrentLookups permits.
+	Lookups *semaphore.Weighted
+	// lastReadTime is that of the latest lookup that a validator answered.
+	lastReadTime atomic.Pointer[time.Time]
+	References   *referenceIndex
+}
+
+// NewFinder returns a finder whose work in the background ends with lifetime.
+func NewFinder(lifetime context.Context, config Config) *Finder {
+	f := &Finder{Config: config, lifetime: lifetime, Lookups: semaphore.NewWeighted(MaxConcurrentLookups)}
+	f.References = newReferenceIndex(f)
+	return f
+}
+
+// LookUpTransfer returns nil if the ID has no position and is not pending at the validator.
+func (f *Finder) LookUpTransfer(ctx context.Context, key protocol.TransferKey) (*client.TransferRecord, error) {
+	if record := f.Tracker.FindCachedStart(key); record != nil {
+		return record, nil
+	}
+	if err := f.Lookups.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer f.Lookups.Release(1)
+	record, err := f.Ledger.GetTransfer(ctx, key)
+	if code := client.GetCode(err); err == nil || code == client.CodeNotFound || code == client.CodeForbidden {
+		f.lastReadTime.Store(new(time.Now()))
+	}
+	if client.GetCode(err) == client.CodeNotFound || (err == nil && record.Status == client.StatusExpired) {
+		return nil, nil
+	}
+	return record, err
+}
+
+// LookUpPayment returns nil if the ID has no position, and is pending neither here nor at the validator.
+func (f *Finder) LookUpPayment(ctx context.Context, caller *tokens.Token, candidates *candidateSet, id protocol.TransferID) (*client.TransferRecord, error) {
+	// In the other order, a payment that finishes between the two steps would be in neither.
+	isOpen := f.IsOpen(id)
+	record, err := f.findTransfer(ctx, candidates, protocol.TransferKey{Firm: f.Firm, ID: id})
+	if record == nil && isOpen {
+		return &client.TransferRecord{Status: client.StatusPending}, nil
+	}
+	if record != nil && record.Transfer != nil && !caller.HasAccount(tokens.GetControlledAccount(record.Transfer)) {
+		return nil, &problems.AccessError{Problem: problems.New(client.CodeForbidden, "token %s lacks the account of this payment", caller.Name)}
+	}
+	return record, err
+}

@@ -1,0 +1,60 @@
+package connector
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
+)
+
+// maxStatusWorkers bounds the transactions of status requests that are answered at the same time. Without a bound, a flood
+// would queue for payer.finder.lookups until every request times out.
+const maxStatusWorkers = 512
+
+func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
+	workerCount := int64(min(len(message.Transactions), lookup.MaxWorkersPerRequest))
+	if !c.statusWorkers.TryAcquire(workerCount) {
+		return nil, problems.New(client.CodeOverloaded, "the connector is answering %d other status requests; send it again", maxStatusWorkers)
+	}
+	defer c.statusWorkers.Release(workerCount)
+	statuses, err := c.readStatuses(call, message)
+	if err != nil {
+		return nil, problems.ConvertLedgerError(err)
+	}
+	return statuses, nil
+}
+
+func (c *Connector) readStatuses(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
+	ctx := call.request.Context()
+	statuses, answers := make([]iso20022.TransactionStatus, len(message.Transactions)), make([]lookup.OwnAnswer, len(message.Transactions))
+	answerRequest := func(ctx context.Context, index int) (err error) {
+		request := message.Transactions[index]
+		statuses[index] = request.NewStatus()
+		answers[index], err = c.finder.AnswerStatusRequest(ctx, call.token, call.resubmission, request, &statuses[index])
+		return err
+	}
+	if err := c.finder.ForEachWithTimeout(ctx, len(statuses), answerRequest); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(statuses, hasInsufficientFunds) && !slices.Contains(answers, lookup.AnswerResubmitted) {
+		return statuses, nil
+	}
+	confirmErr := c.confirmRejections(ctx)
+	return statuses, c.finder.ForEachWithTimeout(ctx, len(statuses), func(ctx context.Context, index int) error {
+		if !hasInsufficientFunds(statuses[index]) && answers[index] != lookup.AnswerResubmitted {
+			return nil
+		} else if confirmErr == nil {
+			return answerRequest(ctx, index)
+		}
+		finality.ApplyOutcome(&statuses[index], finality.NewFailure(client.CodeUnavailable, "%v", confirmErr))
+		return nil
+	})
+}
+
+func hasInsufficientFunds(status iso20022.TransactionStatus) bool {
+	return status.Reason != nil && status.Reason.Code == iso20022.ReasonInsufficientFunds
+}
