@@ -1,7 +1,11 @@
 import { setTimeout as sleep } from 'node:timers/promises';
-import { checkFormat, defineArray, defineEnum, defineOpenObject, defineOptional, defineString, hash, id, time, u16, u64, type Parsed } from './codec.js';
+import { account, checkFormat, id, u16 } from './codec.js';
 import { computeEpoch, type Network } from './network.js';
-import { historyProofParser, positionParser, provenEntryParser, recordParser, resultCodec, snapshotCodec, transferCodec, type HistoryProof, type ChainRecord, type ProvenEntry } from './structures.js';
+import {
+  accountParser, blockPageParser, epochSnapshotParser, openTransferPageParser, pendingFeedPageParser, problemParser, receiptHeightParser, statusParser, submissionParser,
+  transferRecordParser, type Account, type OpenTransfer, type Outcome, type PendingFeedPage, type Status, type TransferRecord,
+} from './responses.js';
+import { historyProofParser, provenEntryParser, type HistoryProof, type ChainRecord, type ProvenEntry } from './structures.js';
 import { Transport, UntrustedServerError, type TlsOptions } from './transport.js';
 
 const WAIT_MS = 10_000;
@@ -13,41 +17,14 @@ const PAGE_BLOCK_COUNT = 100;
 const RETRYABLE_CODES = new Set(['rate_limited', 'overloaded', 'catching_up', 'behind_min_height', 'unavailable']);
 const FINAL_CODES = new Set(['id_conflict', 'group_conflict']);
 
+type Query = Record<string, number | string>;
+
 interface RequestOptions {
   /** Makes the request a POST. */
   readonly body?: string;
   /** The validator writes the response while it reads its archive, so only a silence times out. */
   readonly isStreamed?: boolean;
 }
-
-const optionalText = defineOptional(defineString(65_535));
-const outcomeParser = defineOpenObject({
-  firm: u16,
-  id,
-  status: defineEnum(['settled', 'rejected', 'expired', 'refused', 'pending']),
-  result: defineOptional(resultCodec),
-  position: defineOptional(positionParser),
-  code: optionalText,
-  detail: optionalText,
-});
-const transferRecordParser = defineOpenObject({
-  status: defineEnum(['settled', 'rejected', 'pending']),
-  result: defineOptional(resultCodec),
-  position: defineOptional(positionParser),
-  transfer: defineOptional(transferCodec),
-  height: defineOptional(u64),
-});
-const submissionParser = defineOpenObject({ results: defineArray(outcomeParser) });
-const problemParser = defineOpenObject({ code: optionalText, detail: optionalText, height: defineOptional(u64) });
-const receiptHeightParser = defineOpenObject({ block: defineOptional(defineOpenObject({ header: defineOpenObject({ height: u64 }) })) });
-const statusParser = defineOpenObject({ height: u64, block_hash: hash, ledger_time_ms: time });
-const blockPageParser = defineOpenObject({ blocks: defineArray(recordParser) });
-const epochSnapshotParser = defineOpenObject({ snapshot: snapshotCodec });
-
-/** A validator's report on one transfer. Only a receipt proves it. */
-export type Outcome = Parsed<typeof outcomeParser>;
-export type TransferRecord = Parsed<typeof transferRecordParser>;
-export type Status = Parsed<typeof statusParser>;
 
 /** An RFC 9457 problem response. */
 export class ApiError extends Error {
@@ -74,6 +51,10 @@ function isDefiniteRefusal(error: unknown): boolean {
 
 function formatTransferPath(firm: number, transferId: string): string {
   return `/v1/transfers/${u16.parse(firm, 'firm')}/${id.parse(transferId, 'transferId')}`;
+}
+
+function formatFirmPath(firm: number): string {
+  return `/v1/firms/${u16.parse(firm, 'firm')}`;
 }
 
 /** An HTTP client that retries each request at the next URL until `signal` aborts. */
@@ -134,10 +115,12 @@ export class Client {
 
   /** Returns an unverified receipt, for verifyReceipt. */
   async getReceipt(firm: number, transferId: string, signal: AbortSignal): Promise<unknown> {
-    const path = `${formatTransferPath(firm, transferId)}/receipt`;
-    const receipt = await this.#retryRequest(signal, (origin) => this.#sendRequest(origin, path, {}, signal, { isStreamed: true }));
-    this.#observeHeight(receiptHeightParser.parse(receipt, 'response').block?.header.height);
-    return receipt;
+    return this.#getReceipt(formatTransferPath(firm, transferId), signal);
+  }
+
+  /** Returns the unverified receipt of the entry that ended a reservation or queued payment of the paying firm `firm`, for verifyEndingReceipt. */
+  async getEndingReceipt(firm: number, transferId: string, signal: AbortSignal): Promise<unknown> {
+    return this.#getReceipt(`${formatTransferPath(firm, transferId)}/ending`, signal);
   }
 
   /** Returns the `history_proof` of a receipt of the block at `height`, for a trusted head at `trustedHeight`. */
@@ -147,7 +130,7 @@ export class Client {
     return proof;
   }
 
-  /** Looks up a transfer of the paying firm `firm`. The payee may, once it has settled. */
+  /** Looks up a transfer of the paying firm `firm`. The payee may, once it has settled or is reserved. */
   async getTransfer(firm: number, transferId: string, signal: AbortSignal): Promise<TransferRecord> {
     const record = transferRecordParser.parse(await this.#getJson(formatTransferPath(firm, transferId), {}, signal), 'response');
     this.#observeHeight(record.position?.height ?? record.height);
@@ -156,9 +139,63 @@ export class Client {
 
   /** Returns the proof that signReturn needs. */
   async getProof(firm: number, transferId: string, signal: AbortSignal): Promise<ProvenEntry> {
-    const proven = provenEntryParser.parse(await this.#getJson(`${formatTransferPath(firm, transferId)}/proof`, {}, signal), 'response');
-    this.#observeHeight(proven.header.height);
-    return proven;
+    return this.#getProof(formatTransferPath(firm, transferId), signal);
+  }
+
+  /** Returns the proof that signReturn needs for a reservation, or for a payment that was queued. */
+  async getEndingProof(firm: number, transferId: string, signal: AbortSignal): Promise<ProvenEntry> {
+    return this.#getProof(`${formatTransferPath(firm, transferId)}/ending`, signal);
+  }
+
+  /**
+   * Returns the entry that ended a reservation or queued payment of the paying firm `firm`, and waits while that is open.
+   * Throws ApiError if the ID has no position, and RangeError if its result is neither `reserved` nor `queued`.
+   */
+  async waitForEnding(firm: number, transferId: string, signal: AbortSignal): Promise<TransferRecord> {
+    for (; ; await sleep(RETRY_DELAY_MS, undefined, { signal })) {
+      const { status } = await this.getTransfer(firm, transferId, signal);
+      if (status === 'reserved' || status === 'queued') break;
+      if (status !== 'pending') throw new RangeError(`transfer ${firm}/${transferId} has status ${status}, so it has no ending`);
+    }
+    for (; ; await sleep(RETRY_DELAY_MS, undefined, { signal })) {
+      try {
+        const ending = transferRecordParser.parse(await this.#getJson(`${formatTransferPath(firm, transferId)}/ending`, { wait_ms: WAIT_MS }, signal), 'response');
+        this.#observeHeight(ending.position?.height);
+        return ending;
+      } catch (error) {
+        if (!(error instanceof ApiError && error.code === 'not_found')) throw error;
+      }
+    }
+  }
+
+  /** The account's available funds are its `balance` and `credit_limit`, less `reserved`. */
+  async getAccount(accountId: string, signal: AbortSignal): Promise<Account> {
+    const state = accountParser.parse(await this.#getJson(`/v1/accounts/${account.parse(accountId, 'accountId')}`, {}, signal), 'response');
+    this.#observeHeight(state.height);
+    return state;
+  }
+
+  /** Yields the open reservations to or from `firm`. Its pages can be of different heights. */
+  listReservations(firm: number, direction: 'incoming' | 'outgoing', signal: AbortSignal): AsyncGenerator<OpenTransfer> {
+    return this.#listOpenTransfers(`${formatFirmPath(firm)}/reservations`, { direction }, signal);
+  }
+
+  /** Yields the queued payments of `firm`, by deadline and position. Its pages can be of different heights. */
+  listQueue(firm: number, signal: AbortSignal): AsyncGenerator<OpenTransfer> {
+    return this.#listOpenTransfers(`${formatFirmPath(firm)}/queue`, {}, signal);
+  }
+
+  /**
+   * Yields the reservations from and to `firm`, its queued payments and their endings, in ledger order, until `signal` aborts.
+   * `cursor` is '0', or the `next` of the last page whose effect was stored. A page can be empty.
+   */
+  async *followPendingFeed(firm: number, cursor: string, signal: AbortSignal): AsyncGenerator<PendingFeedPage> {
+    for (;;) {
+      const page = pendingFeedPageParser.parse(await this.#getJson(`${formatFirmPath(firm)}/pending-feed`, { cursor, wait_ms: WAIT_MS }, signal), 'response');
+      this.#observeHeight(page.height);
+      cursor = page.next;
+      yield page;
+    }
   }
 
   /** Yields the unverified records from `firstHeight` to `lastHeight`, for verifyChain. It waits for blocks above the head. */
@@ -181,11 +218,33 @@ export class Client {
     }
   }
 
+  async #getReceipt(entryPath: string, signal: AbortSignal): Promise<unknown> {
+    const receipt = await this.#retryRequest(signal, (origin) => this.#sendRequest(origin, `${entryPath}/receipt`, {}, signal, { isStreamed: true }));
+    this.#observeHeight(receiptHeightParser.parse(receipt, 'response').block?.header.height);
+    return receipt;
+  }
+
+  async #getProof(entryPath: string, signal: AbortSignal): Promise<ProvenEntry> {
+    const proven = provenEntryParser.parse(await this.#getJson(`${entryPath}/proof`, {}, signal), 'response');
+    this.#observeHeight(proven.header.height);
+    return proven;
+  }
+
+  async *#listOpenTransfers(path: string, query: Query, signal: AbortSignal): AsyncGenerator<OpenTransfer> {
+    for (let cursor: string | undefined; ; ) {
+      const page = openTransferPageParser.parse(await this.#getJson(path, cursor === undefined ? query : { ...query, cursor }, signal), 'response');
+      this.#observeHeight(page.height);
+      yield* [...page.reservations, ...page.payments];
+      cursor = page.next;
+      if (cursor === undefined) return;
+    }
+  }
+
   #observeHeight(height: number | undefined): void {
     this.#minHeight = Math.max(this.#minHeight, height ?? 0);
   }
 
-  #getJson(path: string, query: Record<string, number>, signal: AbortSignal): Promise<unknown> {
+  #getJson(path: string, query: Query, signal: AbortSignal): Promise<unknown> {
     return this.#retryRequest(signal, (origin) => this.#sendRequest(origin, path, query, signal));
   }
 
@@ -208,9 +267,9 @@ export class Client {
     }
   }
 
-  async #sendRequest(origin: string | undefined, path: string, query: Record<string, number>, signal: AbortSignal, { body, isStreamed }: RequestOptions = {}): Promise<unknown> {
+  async #sendRequest(origin: string | undefined, path: string, query: Query, signal: AbortSignal, { body, isStreamed }: RequestOptions = {}): Promise<unknown> {
     const url = new URL(path, origin);
-    const minHeight = Math.max(this.#minHeight, query['min_height'] ?? 0);
+    const minHeight = Math.max(this.#minHeight, Number(query['min_height'] ?? 0));
     for (const [name, value] of Object.entries({ ...query, min_height: minHeight })) url.searchParams.set(name, String(value));
     // On Node 20, AbortSignal.any lets the garbage collector remove an AbortSignal.timeout before it fires.
     const controller = new AbortController();

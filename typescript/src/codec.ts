@@ -41,6 +41,14 @@ export const u64 = defineInteger(8, 0, Number.MAX_SAFE_INTEGER);
 export const time = defineInteger(8, Number.MIN_SAFE_INTEGER, Number.MAX_SAFE_INTEGER);
 export const formatVersion = defineInteger(1, 1, 1);
 
+export const boolean: Codec<boolean> = {
+  parse(value, path) {
+    checkFormat(typeof value === 'boolean', path, 'true or false');
+    return value;
+  },
+  encode: (value) => u8.encode(Number(value)),
+};
+
 function defineText(expected: string, isValid: (text: string) => boolean, encode: (text: string) => Uint8Array): Codec<string> {
   return {
     parse(value, path) {
@@ -131,20 +139,25 @@ export function defineData(maxBytes: number): Codec<string> {
   return { ...codec, parse: (value, path) => codec.parse(value ?? '', path) };
 }
 
-/** A name in JSON, and a u8 in binary: its index in `names` plus 1. */
-export function defineEnum<const Name extends string>(names: readonly Name[]): Codec<Name> {
+/** A name in JSON, and a u8 in binary: its index in `names` plus `firstValue`. */
+export function defineEnum<const Name extends string>(names: readonly Name[], firstValue = 1): Codec<Name> {
   return {
     parse(value, path) {
       const name = names.find((candidate) => candidate === value);
       checkFormat(name !== undefined, path, `one of ${names.join(', ')}`);
       return name;
     },
-    encode: (name) => u8.encode(names.indexOf(name) + 1),
+    encode: (name) => u8.encode(names.indexOf(name) + firstValue),
   };
 }
 
 export function defineOptional<T>(parser: Parser<T>): Parser<T | undefined> {
   return { parse: (value, path) => (value === undefined || value === null ? undefined : parser.parse(value, path)) };
+}
+
+/** The specification's `optional(T)`: JSON omits an absent value, and the encoding starts with a presence byte. */
+export function addPresenceByte<T>(codec: Codec<T>): Codec<T | undefined> {
+  return { ...defineOptional(codec), encode: (value) => (value === undefined ? u8.encode(0) : Buffer.concat([u8.encode(1), codec.encode(value)])) };
 }
 
 /** A field that JSON omits if it has `defaultValue`. */

@@ -8,6 +8,7 @@ import { EXTERNAL_ACCOUNT, headerCodec, plainTransferCodec, transferCodec, type 
 import { signEnvelope, type TransactionRequest } from './transaction.js';
 
 const MAX_GROUP_LEGS = 64;
+const RETURNABLE_KINDS = new Set<Transfer['kind']>([undefined, 'leg', 'post', 'queueable', 'settlement']);
 
 const approvalCodec = defineStruct({ firm: u16, public_key: defineBytes(32), signature: defineBytes(64) });
 const legsCodec = defineList(plainTransferCodec, MAX_GROUP_LEGS);
@@ -19,11 +20,11 @@ const attachmentsCodec = defineStruct({
 /** A firm's signature on a group. */
 export type Approval = Parsed<typeof approvalCodec>;
 
-type Signer = Omit<TransactionRequest, 'transfers'>;
+export type Signer = Omit<TransactionRequest, 'transfers'>;
 
 export interface ReturnRequest extends Signer {
   readonly id: string;
-  /** The result of Client.getProof. */
+  /** The result of Client.getProof, or of Client.getEndingProof for a reservation or a payment that was queued. */
   readonly original: ProvenEntry;
   /** The default is the whole amount of the original. */
   readonly amount?: string;
@@ -44,12 +45,12 @@ export interface GroupRequest extends Signer {
   readonly legs: TransactionRequest['transfers'];
 }
 
-function signExtended(network: Network, secretKey: Uint8Array, signer: Signer, transfers: readonly object[], attachments: object): Uint8Array {
+export function signExtended(network: Network, secretKey: Uint8Array, signer: Signer, transfers: readonly object[], attachments: object): Uint8Array {
   const encodedAttachments = attachmentsCodec.encode(attachmentsCodec.parse(attachments, 'transaction'));
   return signEnvelope(network, secretKey, signer, defineList(transferCodec, 1024).parse(transfers, 'transaction.transfers'), encodedAttachments);
 }
 
-function getFirm(account: string): number {
+export function getFirm(account: string): number {
   return Number.parseInt(account.slice(1));
 }
 
@@ -58,11 +59,11 @@ export function signReturn(network: Network, secretKey: Uint8Array, request: Ret
   const { header, entry } = request.original;
   const { transfer: original } = entry;
   checkFormat(entry.result === 'settled', 'original.entry.result', 'settled');
-  checkFormat(original.kind === undefined || original.kind === 'leg', 'original.entry.transfer', 'a plain transfer or a leg');
+  checkFormat(RETURNABLE_KINDS.has(original.kind), 'original.entry.transfer', 'a plain transfer, a leg, a post, a queueable transfer or a settlement');
   checkFormat(getFirm(original.credit_account) === request.firm, 'firm', `that of ${original.credit_account}`);
   const transfer = {
     id: request.id, debit_account: original.credit_account, credit_account: original.debit_account, currency: original.currency,
-    amount: request.amount ?? original.amount, reference: request.reference, kind: 'return', return_of: original.id,
+    amount: request.amount ?? original.amount, reference: request.reference, kind: 'return', return_of: original.reservation ?? original.id,
   };
   const proof = {
     header: Buffer.from(headerCodec.encode(header)).toString('base64'), index: entry.position.index, salt: entry.salt, path: entry.path,

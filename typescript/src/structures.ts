@@ -1,7 +1,7 @@
 // The specification's structures. Field names are those of the JSON, and their order is that of the encoding.
 import {
-  account, addVersion, amount, bitmap, currency, defineArray, defineBytes, defineData, defineDefault, defineEnum, defineInteger, defineList,
-  defineObject, defineOpenObject, defineOptional, defineString, defineStruct, formatVersion, hash, id, time, u8, u16, u32, u64, type Codec, type Parsed,
+  account, addPresenceByte, addVersion, amount, bitmap, currency, defineArray, defineBytes, defineData, defineDefault, defineEnum, defineInteger, defineList,
+  defineObject, defineOpenObject, defineOptional, defineString, defineStruct, formatVersion, hash, id, time, u8, u16, u32, u64, type Codec, type Parsed, type Parser,
 } from './codec.js';
 import { ZERO_HASH } from './digest.js';
 import { getRules, getVersion, type VersionedHeader } from './rules.js';
@@ -54,23 +54,51 @@ export const plainTransferCodec = defineStruct(plainTransferFields);
 /** The other side of funding and defunding. */
 export const EXTERNAL_ACCOUNT = 'F65535-0';
 
-const kindCodec = defineEnum(['return', 'leg', 'funding', 'defunding']);
-const groupLinkCodec = defineStruct({ hash, leg_index: u16, leg_count: u16 });
-const extensionFields = { kind: defineOptional(kindCodec), return_of: defineOptional(id), group: defineOptional(groupLinkCodec) };
+/** The fields of each kind, in the order of their encoding. The order of the kinds is that of their numbers. */
+const KIND_FIELDS = {
+  return: ['return_of'], leg: ['group'], funding: [], defunding: [],
+  reservation: ['reserve_until_ms', 'hash_lock'], post: ['reservation', 'preimage'], void: ['reservation'], release: [],
+  queueable: ['queue_until_ms', 'priority'], cancellation: ['queued_payment'], settlement: [], discard: [],
+} as const;
+const kindCodec = defineEnum(Object.keys(KIND_FIELDS) as (keyof typeof KIND_FIELDS)[]);
+const deadline = defineInteger(8, 1, Number.MAX_SAFE_INTEGER);
+const priorityCodec = defineEnum(['normal', 'urgent', 'low'], 0);
+export type Priority = Parsed<typeof priorityCodec>;
+
+const requiredKindFields = {
+  return_of: id, group: defineStruct({ hash, leg_index: u16, leg_count: u16 }), reserve_until_ms: deadline, reservation: id, queue_until_ms: deadline, queued_payment: id,
+};
+const kindFields = { ...requiredKindFields, hash_lock: addPresenceByte(hash), preimage: addPresenceByte(defineBytes(32)), priority: defineDefault(priorityCodec, 'normal') };
+type KindField = keyof typeof kindFields;
+const extensionFields = {
+  kind: defineOptional(kindCodec),
+  ...(Object.fromEntries(Object.entries(kindFields).map(([name, codec]) => [name, defineOptional<unknown>(codec)])) as {
+    [Name in KindField]: Parser<Parsed<(typeof kindFields)[Name]> | undefined>;
+  }),
+};
 const transferParser = defineObject({ ...plainTransferFields, ...extensionFields });
 
 export type PlainTransfer = Parsed<typeof plainTransferCodec>;
 /** A transfer without `kind` is plain. */
 export type Transfer = PlainTransfer & Partial<Pick<Parsed<typeof transferParser>, keyof typeof extensionFields>>;
 
-/** A Transfer or an ExtendedTransfer. */
+function listKindFields({ kind }: Transfer): readonly KindField[] {
+  return kind === undefined ? [] : KIND_FIELDS[kind];
+}
+
+/** Reports whether `transfer` has each required field of its kind, and no field of another kind. */
+export function hasFieldsOfKind(transfer: Transfer): boolean {
+  const names = listKindFields(transfer);
+  return (Object.keys(kindFields) as KindField[]).every((name) => (transfer[name] === undefined ? !(names.includes(name) && name in requiredKindFields) : names.includes(name)));
+}
+
+/** A Transfer or an ExtendedTransfer. `encode` requires hasFieldsOfKind. */
 export const transferCodec: Codec<Transfer> = {
   parse: (value, path) => Object.fromEntries(Object.entries(transferParser.parse(value, path)).filter(([, field]) => field !== undefined)) as Transfer,
   encode(transfer) {
     const parts = [plainTransferCodec.encode(transfer)];
     if (transfer.kind !== undefined) parts.push(kindCodec.encode(transfer.kind));
-    if (transfer.return_of !== undefined) parts.push(id.encode(transfer.return_of));
-    if (transfer.group !== undefined) parts.push(groupLinkCodec.encode(transfer.group));
+    for (const name of listKindFields(transfer)) parts.push((kindFields[name] as Codec<unknown>).encode(transfer[name]));
     return Buffer.concat(parts);
   },
 };
@@ -84,6 +112,8 @@ export const resultCodec = defineEnum([
   'unknown_firm', 'unknown_validator', 'unknown_account', 'unknown_key', 'account_exists', 'duplicate_key', 'invalid_key',
   'invalid_possession_proof', 'beacon_bound_violated', 'last_administration_key', 'limit_exceeded', 'invalid_action',
   'account_not_empty', 'unknown_original', 'return_exceeds_original', 'group_rejected', 'agent_limit_exceeded',
+  'reserved', 'voided', 'timed_out', 'unknown_reservation', 'deadline_passed', 'deadline_too_late', 'amount_mismatch', 'wrong_preimage',
+  'queued', 'cancelled', 'unknown_queued_payment',
 ]);
 
 const version1HeaderFields = {

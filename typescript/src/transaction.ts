@@ -4,10 +4,11 @@ import { bytesToHex, concatBytes, hexToBytes } from '@noble/hashes/utils.js';
 import { checkFormat, defineList, u8, u16 } from './codec.js';
 import { computeDigest } from './digest.js';
 import type { Network } from './network.js';
-import { EXTERNAL_ACCOUNT, plainTransferCodec, transactionPrefixCodec, transferCodec, type PlainTransfer, type Transfer } from './structures.js';
+import { EXTERNAL_ACCOUNT, hasFieldsOfKind, plainTransferCodec, transactionPrefixCodec, transferCodec, type PlainTransfer, type Transfer } from './structures.js';
 
 const MAX_TRANSACTION_BYTES = 65_536;
 const MAX_TRANSFERS = 1024;
+const MAX_QUEUEABLE_AMOUNT = 2n ** 50n;
 
 export interface TransactionRequest {
   readonly firm: number;
@@ -28,8 +29,8 @@ export function parseSecretKey(pem: string): Uint8Array {
 /** Also checks that the transfer has the fields of its kind, and no others. */
 export function obeysTransferLimits(transfer: Transfer): boolean {
   const { kind, debit_account: debit, credit_account: credit } = transfer;
-  if ((transfer.return_of !== undefined) !== (kind === 'return')) return false;
-  if ((transfer.group !== undefined) !== (kind === 'leg')) return false;
+  if (!hasFieldsOfKind(transfer)) return false;
+  if (kind === 'queueable' && BigInt(transfer.amount) > MAX_QUEUEABLE_AMOUNT) return false;
   if (kind === 'funding' && debit !== EXTERNAL_ACCOUNT) return false;
   if (kind === 'defunding' && credit !== EXTERNAL_ACCOUNT) return false;
   return BigInt(transfer.amount) > 0n && debit !== credit;
@@ -56,7 +57,7 @@ export function signEnvelope(
   };
   checkFormat(transfers.length > 0, 'transaction.transfers', 'a nonempty array');
   for (const [index, transfer] of transfers.entries()) {
-    checkFormat(obeysTransferLimits(transfer), `transaction.transfers[${index}]`, 'a positive amount between two different accounts');
+    checkFormat(obeysTransferLimits(transfer), `transaction.transfers[${index}]`, 'a positive amount, at most 2^50 if it is queueable, between two different accounts');
   }
   const encodedBody = concatBytes(
     u8.encode(encodedAttachments === undefined ? 1 : 2),

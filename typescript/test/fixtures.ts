@@ -56,6 +56,9 @@ interface Vectors {
   version_4_chain_digests: Vectors['chain_digests'];
   version_4_chain_cases: Vectors['chain_cases'];
   version_4_receipt_cases: Vectors['receipt_cases'];
+  pending_transactions: TransactionVector[];
+  pending_receipt_cases: Vectors['receipt_cases'];
+  ledger_endings: (TextFields<'name' | 'content_hash' | 'salt'> & { firm: number; position: NumberFields<'height' | 'index'>; transfer: Transfer })[];
   version_5_actions: Vectors['upgrade_actions'];
   version_5_chain: Vectors['chain'];
   version_5_chain_digests: Vectors['chain_digests'];

@@ -1,7 +1,7 @@
 // Structures that only members use. They exist to check the test vectors, so only the vectors' action types are defined.
 import assert from 'node:assert/strict';
 import {
-  account, amount, currency, defineBytes, defineData, defineEnum, defineList, defineString, defineStruct, hash, id, time, u8, u16, u32, u64, type Codec,
+  account, amount, boolean, currency, defineBytes, defineData, defineDefault, defineEnum, defineList, defineString, defineStruct, hash, id, time, u8, u16, u32, u64, type Codec,
 } from '../src/codec.js';
 import { validatorKeysCodec } from '../src/structures.js';
 
@@ -32,6 +32,7 @@ const actionTypes: Record<string, [number, Codec<unknown>]> = {
   remove_settlement_agent: [23, defineStruct({ currency })],
   set_allowance: [24, defineStruct({ firm: u16, allowance: defineStruct({ transfers_per_s: u32, burst: u32 }) })],
   set_round_interval: [25, defineStruct({ round_interval_ms: u32 })],
+  set_instant_payments: [26, defineStruct({ answers_instant_payments: defineDefault(boolean, false) })],
   add_supervisor: [27, defineStruct({ name: defineString(64), supervisor_key: defineBytes(32) })],
   remove_supervisor: [28, defineStruct({ supervisor_key: defineBytes(32) })],
 };

@@ -25,7 +25,7 @@ const chain = [...vectors.chain, ...vectors.upgrade_chain, ...vectors.history_ch
 const chainCases = [...vectors.chain_cases, ...vectors.upgrade_chain_cases, ...vectors.history_chain_cases, ...vectors.version_4_chain_cases, ...vectors.version_5_chain_cases];
 const receiptCases = [
   ...vectors.receipt_cases, ...vectors.upgrade_receipt_cases, ...vectors.settlement_receipt_cases, ...vectors.history_receipt_cases,
-  ...vectors.version_4_receipt_cases, ...vectors.version_5_receipt_cases,
+  ...vectors.version_4_receipt_cases, ...vectors.version_5_receipt_cases, ...vectors.pending_receipt_cases,
 ];
 
 /** heads[h] is the head at height h. */
@@ -35,7 +35,8 @@ for (const record of chain) heads.push(verifyRecord(network, getElement(heads, -
 test('every section of the vector file is nonempty and has a test', () => {
   const testedSections = [
     'bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis',
-    'history_chain', 'history_chain_cases', 'history_chain_digests', 'history_receipt_cases', 'merkle', 'receipt_cases', 'seat_counts',
+    'history_chain', 'history_chain_cases', 'history_chain_digests', 'history_receipt_cases', 'ledger_endings', 'merkle',
+    'pending_receipt_cases', 'pending_transactions', 'receipt_cases', 'seat_counts',
     'settlement_receipt_cases', 'settlement_transactions', 'sortition', 'transactions',
     'upgrade', 'upgrade_actions', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
     'version_4_chain', 'version_4_chain_cases', 'version_4_chain_digests', 'version_4_receipt_cases',
@@ -235,6 +236,8 @@ const requiredForgeries: Record<string, FailureCode> = {
   fallback_seed_in_version_1: 'invalid_seed',
   altered_history_root: 'wrong_history_root',
   round_interval_changed_inside_epoch: 'invalid_round_interval',
+  first_committee_one_seat_below_threshold: 'committee_below_threshold',
+  queued_shown_as_settled: 'invalid_entry_proof',
   retired_keys_after_trusted_head: 'wrong_snapshot',
   retired_keys_with_forged_path: 'invalid_history_proof',
 };
