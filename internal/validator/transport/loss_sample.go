@@ -121,7 +121,7 @@ func (c *RateControl) finishLossSample(now instant) {
 		usedRate := float64(s.last.sentBytes-s.first.sentBytes) / (s.last.sentAt - s.first.sentAt).Seconds()
 		carriedRate := max(usedRate*(1-lossRate), usedRate/slowPulseFactor, initialSendBytesPerSecond)
 		c.pacer.setRate(min(int(carriedRate), c.pacer.bytesPerSecond), now)
-		c.pulseDue, c.pulseInterval, c.rateBeforeRise = now, 0, 0
+		c.pulseDue, c.pulseInterval, c.rateBeforeRise, c.hasShortQueue = now, 0, 0, true
 	}
 	*s = lossSample{}
 }

@@ -39,6 +39,7 @@ func (b *tokenBucket) getRefillTime(tokens int) time.Duration {
 type Pacer struct {
 	bytesPerSecond  int
 	peak, sustained tokenBucket
+	spreader        spreader
 	// updatedAt is the time of the buckets' tokens.
 	updatedAt instant
 	// sentBytes is cumulative, and includes packetHeaderBytes for each packet.
@@ -65,6 +66,7 @@ func (p *Pacer) refillBuckets(now instant) {
 	if now > p.updatedAt {
 		p.peak.refill(now - p.updatedAt)
 		p.sustained.refill(now - p.updatedAt)
+		p.spreader.refill(now - p.updatedAt)
 		p.updatedAt = now
 	}
 }
@@ -95,6 +97,9 @@ func (p *Pacer) GetReadyTime(channel Channel, length int) instant {
 	if channel != Data && channel != Fetch {
 		overdraft, earliest = p.computeBytes(consensusBurstTime), 0
 	}
+	if p.spreader.rate > 0 && p.pulseBytes == 0 && channel != Control {
+		earliest = max(earliest, p.updatedAt+p.spreader.getRefillTime(length))
+	}
 	return max(earliest, p.updatedAt+max(p.peak.getRefillTime(length), p.sustained.getRefillTime(length-overdraft)))
 }
 
@@ -105,4 +110,5 @@ func (p *Pacer) RecordPacket(length int, now instant) {
 	p.sentBytes += byteCount
 	p.peak.tokens -= float64(byteCount)
 	p.sustained.tokens -= float64(byteCount)
+	p.spreader.tokens -= float64(byteCount)
 }

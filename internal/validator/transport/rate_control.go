@@ -26,7 +26,7 @@ const (
 	// If one still overflows it, the next leave at the rate itself, and each overflow divides the rate by slowPulseFactor.
 	slowPulseFactor = 1.4
 	// shortQueueQuantumBytes then replaces pacingQuantumBytes, which could overflow that queue at any rate.
-	shortQueueQuantumBytes = 32 << 10
+	shortQueueQuantumBytes = 16 << 10
 	// A pulse that raises the rate by pulseGain is repeated at once. Otherwise the interval doubles within these limits.
 	pulseGain                          = 1.1
 	minPulseInterval, maxPulseInterval = 250 * time.Millisecond, 8 * time.Second
@@ -120,11 +120,14 @@ func (c *RateControl) GetRate() int { return c.pacer.bytesPerSecond }
 // RecordPacket counts a sent packet with a UDP payload of length bytes.
 func (c *RateControl) RecordPacket(length int, now instant) { c.pacer.RecordPacket(length, now) }
 
-// advanceSampling starts or ends a sample, while backlogBytes wait for the pacer. It sends no ping while the link is far from busy.
-func (c *RateControl) advanceSampling(backlogBytes int, now instant) {
-	pacer := &c.pacer
+// advanceSampling starts or ends a sample, while consensusBytes and bulkBytes wait for the pacer. It sends no ping while the link is far from busy.
+func (c *RateControl) advanceSampling(consensusBytes, bulkBytes int, now instant) {
+	pacer, backlogBytes := &c.pacer, consensusBytes+bulkBytes
 	if c.isFixed {
 		return
+	}
+	if pacer.updateSpreading(consensusBytes, bulkBytes, c.getSpreadTime(), now) && pacer.pulseBytes == 0 {
+		backlogBytes = 0
 	}
 	c.advanceLossSample(backlogBytes, now)
 	switch trains := c.sample.trains; {
@@ -256,9 +259,7 @@ func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
 	sample, oldRate := &c.sample, c.pacer.bytesPerSecond
 	before, after := sample.trains[beforePulse], sample.trains[afterPulse]
-	intact := slices.DeleteFunc(slices.Clone(answered), func(known *samplePeer) bool {
-		return !known.hasPaddedPong || 2*known.delays[afterPulse].count < known.delays[beforePulse].count
-	})
+	intact := slices.DeleteFunc(slices.Clone(answered), sample.hasOverflowed)
 	rateBeforeRise, likelyRate := c.rateBeforeRise, 0.0
 	if c.rateBeforeRise = 0; 2*len(intact) <= len(answered) {
 		if c.hasSlowOverflow {
@@ -273,7 +274,7 @@ func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
 		c.hasSlowOverflow = false
 		sample.jitter = max(sample.jitter, sample.inferJitter(intact))
 		// A queue that held half of a pulse is long enough.
-		c.hasShortQueue = c.hasShortQueue && sample.estimatePulseDelay(intact) < basePulseTime/2
+		c.hasShortQueue = c.hasShortQueue && computeLikelyPulseDelay(intact) < basePulseTime/2
 		sendTime := after.sentAt - before.sentAt
 		duration := max(sendTime+sample.estimatePulseDelay(intact), time.Duration(float64(sendTime+getQuantile(intact, 0.75, (*samplePeer).getPulseDelay))/linkShare))
 		byteCount, likelyDuration := float64(after.sentBytes-before.sentBytes), sendTime+computeLikelyPulseDelay(intact)

@@ -92,7 +92,7 @@ func (s *Scheduler) GetQueueDrops(channel Channel) uint64 { return s.stats[chann
 
 // AdvanceRateControl is due whenever the sender wakes, before the packets of the Driver and of TakePacket.
 func (s *Scheduler) AdvanceRateControl(now instant) {
-	s.advanceSampling(s.readyBytes[Consensus]+s.readyBytes[Data]+s.readyBytes[Fetch], now)
+	s.advanceSampling(s.readyBytes[Consensus], s.readyBytes[Data]+s.readyBytes[Fetch], now)
 }
 
 // ExpediteMulticast follows each Enqueue of a message for recipientCount chosen peers. With many, it is itself a long broadcast.
