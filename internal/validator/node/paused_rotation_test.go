@@ -2,13 +2,11 @@ package node_test
 
 import (
 	"bytes"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
@@ -21,25 +19,21 @@ import (
 // peers have got sessions under their new keys.
 func TestBufferedBlockDoesNotDelayTheRejoinAfterMissedRotations(t *testing.T) {
 	t.Parallel()
-	err := checkRejoinAfterMissedRotations(t, func(s *syncTest, pushBufferedPackets func()) {
+	checkRejoinAfterMissedRotations(t, func(s *syncTest, pushBufferedPackets func()) {
 		pausedHeight := s.GetStatus(syncingValidator).Height
 		pushBufferedPackets()
 		s.waitUntil("a buffered block is applied", func() bool { return s.GetStatus(syncingValidator).Height > pausedHeight })
 	})
-	if err != nil {
-		t.Error(err)
-	}
 }
 
 func TestRestartDoesNotDelayTheRejoinAfterMissedRotations(t *testing.T) {
 	t.Parallel()
-	violation := checkRejoinAfterMissedRotations(t, func(s *syncTest, _ func()) { s.Restart(syncingValidator, nil) })
-	require.ExpectFailure(t, "consensus-restart-after-missed-rotations-rejoins-late", violation)
+	checkRejoinAfterMissedRotations(t, func(s *syncTest, _ func()) { s.Restart(syncingValidator, nil) })
 }
 
 // checkRejoinAfterMissedRotations calls resume once the peers have sessions under their new keys with a validator that the
-// quorum needs. It returns an error if the next block is late.
-func checkRejoinAfterMissedRotations(t *testing.T, resume func(s *syncTest, pushBufferedPackets func())) (violation error) {
+// quorum needs. The next block must be in time.
+func checkRejoinAfterMissedRotations(t *testing.T, resume func(s *syncTest, pushBufferedPackets func())) {
 	t.Helper()
 	const failed protocol.ValidatorID = 2
 	const maxRejoinTime = 9 * nodetest.RoundInterval
@@ -89,8 +83,7 @@ func checkRejoinAfterMissedRotations(t *testing.T, resume func(s *syncTest, push
 		})
 		s.waitUntil("the ledger advances", func() bool { return s.GetStatus(0).Height > haltHeight })
 		if elapsed := time.Since(startTime); elapsed > maxRejoinTime {
-			violation = fmt.Errorf("the ledger advanced %v after the pause, expected at most %v", elapsed, maxRejoinTime)
+			t.Errorf("the ledger advanced %v after the pause, expected at most %v", elapsed, maxRejoinTime)
 		}
 	})
-	return violation
 }

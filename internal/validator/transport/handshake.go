@@ -100,6 +100,9 @@ func (t *Transport) receiveHandshake(received Packet, now instant) bool {
 	}
 	p, local := t.peersByKey[packet.senderKey], t.findLocalKey(packet.receiverKeyPrefix[:])
 	if local == nil {
+		if p != nil && packet.kind == kindInitiation {
+			p.staleInitiationAt = now
+		}
 		return false
 	}
 	if p == nil {

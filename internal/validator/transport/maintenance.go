@@ -197,7 +197,9 @@ func (t *Transport) continueHandshake(p *peer, budget *int, now instant) {
 
 // hasSessionTimedOut applies to a current session that failed a probe.
 func (p *peer) hasSessionTimedOut(now instant, receiveDelay time.Duration) bool {
-	if p.current.lastHeard == 0 {
+	// A peer that lacks this validator's key cannot replace a lost session by itself. Its initiation is unauthenticated,
+	// so it only hastens a handshake that is due anyway.
+	if p.current.lastHeard == 0 || p.staleInitiationAt > p.current.lastHeard {
 		return now-p.current.createdAt > confirmationTimeout+2*receiveDelay
 	}
 	return now-max(p.probeDue, p.current.latePongAt) > sessionTimeout

@@ -54,6 +54,8 @@ type peer struct {
 	keyPairs    []*keyPair
 
 	dialer *dialer
+	// staleInitiationAt is when an initiation last named the peer's key, and a key that this validator no longer has.
+	staleInitiationAt instant
 	// response is kept for a retransmitted initiation while pending is not nil.
 	response *handshakePacket
 	// sentSequence and receivedSequence are the highest initiation sequence numbers.

@@ -7,7 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestSendingRateBehindAShortQueue(t *testing.T) {
@@ -45,4 +47,29 @@ func TestOverestimatedRateFallsBehindAShortQueue(t *testing.T) {
 		}
 		l.collectResults()
 	})
+}
+
+// Each burst is three times the link's queue, and together they use a quarter of the link.
+func TestBurstsDoNotOverflowAShortQueue(t *testing.T) {
+	t.Parallel()
+	for _, channel := range []transport.Channel{transport.Data, transport.Consensus} {
+		synctest.Test(t, func(t *testing.T) {
+			const peerCount, burstCount, burstShardCount = 8, 40, 10
+			l := newLinkLoad(t, peerCount, transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 8 * megabyte, QueueTime: 5 * time.Millisecond})
+			l.offerLoad(0, 3*time.Second)
+			for _, receiver := range l.Transports[1:] {
+				receiver.Handle(channel, func(protocol.ValidatorID, []byte) { l.shardCount.Add(1) })
+			}
+			for range burstCount {
+				for range burstShardCount {
+					l.Transports[0].Broadcast(channel, make([]byte, transport.MaxPayload))
+				}
+				time.Sleep(60 * time.Millisecond)
+			}
+			time.Sleep(100 * time.Millisecond)
+			if count := l.shardCount.Load(); count < peerCount*burstCount*burstShardCount {
+				t.Errorf("%d messages arrived on the %s channel, expected %d", count, channel, peerCount*burstCount*burstShardCount)
+			}
+		})
+	}
 }
