@@ -42,8 +42,9 @@ type maintenance struct {
 	nextMaintenance, lastMaintenance instant
 	nextBackground                   instant
 	probeCursor, pathCursor          int
-	// recentReductions counts the paths that were found reduced since the last backgroundInterval.
-	recentReductions int
+	// pathCheckBudget checks may start before nextBackground. lastReduction is when one last found a reduced path.
+	pathCheckBudget int
+	lastReduction   instant
 	// recentResponses counts the initiations answered since lastMaintenance.
 	recentResponses int
 	// receiveDelay is how long the latest packet waited in the socket. Timeouts are extended by it,
@@ -119,7 +120,7 @@ func (t *Transport) runMaintenance(now instant) {
 	if now >= t.nextBackground {
 		t.nextBackground = roundUpMaintenance(now + backgroundInterval)
 		t.probeNextSilentPeer(now)
-		t.checkDuePaths(now)
+		t.pathCheckBudget = pathChecksPerInterval
 		t.checkQuorum(now)
 		t.slowRoundTrip.Store(int64(t.measureSlowRoundTrip(now)))
 		for _, p := range t.ring {
@@ -128,6 +129,7 @@ func (t *Transport) runMaintenance(now instant) {
 		}
 	}
 	t.nextMaintenance = t.nextBackground
+	t.checkDuePaths(now)
 	t.scheduleMaintenance(roundUpMaintenance(t.advanceSurvey(now)))
 	budget := max(handshakesPerMaintenance-t.recentResponses, minInitiations)
 	if t.receiveDelay > maxReceiveDelay {

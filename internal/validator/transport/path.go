@@ -36,6 +36,10 @@ type path struct {
 	pingedAt instant
 	// fullLossCount and reducedLossCount count the consecutive answered pings whose probe of that size was not.
 	fullLossCount, reducedLossCount uint8
+	// hasReducedPong means that a probe of the reduced size was answered since pingedAt.
+	hasReducedPong bool
+	// isParallel means that all attempts left at pingedAt.
+	isParallel bool
 	// mustConfirm means that a datagram of MaxDatagram bytes arrived since the last packet to the peer.
 	mustConfirm bool
 }
@@ -83,28 +87,37 @@ func (t *Transport) dropStartedMessages(p *peer) {
 }
 
 // checkDuePaths advances a cursor over the peers, so its traffic does not grow with their count.
+// Without a quorum it includes unreachable peers, so that the first answers after a heal are those of checks.
 func (t *Transport) checkDuePaths(now instant) {
-	budget := pathChecksPerInterval * (1 + t.recentReductions)
-	t.recentReductions = 0
-	for visitCount := 0; visitCount < len(t.ring) && budget > 0; visitCount++ {
+	for visitCount := 0; visitCount < len(t.ring) && t.pathCheckBudget > 0; visitCount++ {
 		t.pathCursor = (t.pathCursor + 1) % len(t.ring)
-		if p := t.ring[t.pathCursor]; p.isReachable() && p.path.isCheckDue(now) {
+		if p := t.ring[t.pathCursor]; p.path.isCheckDue(now) && (p.isReachable() || t.survey.hasRecentOutage(now) && p.current != nil) {
 			t.checkPath(p, now)
-			budget--
+			t.pathCheckBudget--
 		}
 	}
 }
 
-// checkPath sends padded probes and then a small ping, whose answer tells a size limit from an outage.
+// checkPath sends padded probes and then small pings, whose answers tell a size limit from an outage. Paths change with an outage
+// and often together, so after one, or after a reduction, all attempts and a spare one leave at once.
 func (t *Transport) checkPath(p *peer, now instant) {
-	p.path.pingedAt, p.path.checkDue = now, now+confirmationLifetime
-	t.sendPing(p, p.current.address, controlPing, now-2, MaxDatagram)
-	kind := byte(controlPing)
-	if p.path.fullLossCount > 0 {
-		kind = controlLimitPing
-		t.sendPing(p, p.current.address, controlPing, now-1, reducedDatagram)
+	h, attemptCount, kind := &p.path, 1, byte(controlPing)
+	h.pingedAt, h.checkDue, h.hasReducedPong = now, now+confirmationLifetime, false
+	if h.isParallel = !h.isReduced() && (t.survey.hasRecentOutage(now) || now-t.lastReduction < sweepDuration); h.isParallel {
+		attemptCount = pathCheckAttempts + 1
 	}
-	t.sendPing(p, p.current.address, kind, now, 0)
+	if h.fullLossCount > 0 {
+		kind = controlLimitPing
+	}
+	for range attemptCount {
+		t.sendPing(p, p.current.address, controlPing, now-2, MaxDatagram)
+		if h.fullLossCount > 0 || h.isParallel {
+			t.sendPing(p, p.current.address, controlPing, now-1, reducedDatagram)
+		}
+	}
+	for range attemptCount {
+		t.sendPing(p, p.current.address, kind, now, 0)
+	}
 }
 
 // receivePathPong continues the check of p's path, if timestamp is of one of its pings.
@@ -115,16 +128,21 @@ func (t *Transport) receivePathPong(p *peer, timestamp, now instant) {
 	case h.pingedAt - 2:
 		t.confirmFullPath(p, now)
 	case h.pingedAt - 1:
-		h.reducedLossCount = 0
+		h.reducedLossCount, h.hasReducedPong = 0, true
 	case h.pingedAt:
-		h.fullLossCount, h.reducedLossCount = min(h.fullLossCount+1, maxLossCount), min(h.reducedLossCount+1, maxLossCount)
+		if h.fullLossCount = min(h.fullLossCount+1, maxLossCount); !h.hasReducedPong {
+			h.reducedLossCount = min(h.reducedLossCount+1, maxLossCount)
+		}
 		if !h.isReduced() {
-			t.checkPath(p, now)
+			if !h.isParallel {
+				t.checkPath(p, now)
+			}
 			return
 		}
 		h.checkDue = now + min(backgroundInterval<<(h.fullLossCount-pathCheckAttempts), maxPathCheckInterval)
 		if h.fullLossCount == pathCheckAttempts {
-			t.recentReductions++
+			t.pathCheckBudget, t.lastReduction = t.pathCheckBudget+pathChecksPerInterval, now
+			t.scheduleMaintenance(now)
 			t.dropStartedMessages(p)
 		}
 	}

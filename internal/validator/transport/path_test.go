@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -221,5 +222,36 @@ func TestHostNameWithBothFamiliesUsesIPv6OnlyIfIPv4Fails(t *testing.T) {
 				t.Fatalf("%d packets used IPv6 although IPv4 works", ipv6Count.Load())
 			}
 		})
+	}
+}
+
+// measureHealTime returns how long after a partition of 15 s a full message first reaches all peers of socket 0.
+func measureHealTime(t *testing.T, maxBytes int) (healTime time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerCount, step = 24, 100 * time.Millisecond
+		cluster := transporttest.NewCluster(t, 1+peerCount, transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 300 * time.Millisecond})
+		sender := cluster.Transports[:1]
+		broadcastFor(3*time.Second, sender, transport.MaxPayload)
+		limitDatagrams(cluster.Network, 0)
+		broadcastFor(15*time.Second, sender, transport.MaxPayload)
+		var recorders []*recorder
+		for _, receiver := range cluster.Transports[1:] {
+			recorders = append(recorders, recordMessages(receiver))
+		}
+		limitDatagrams(cluster.Network, maxBytes)
+		for ; healTime < time.Minute && slices.ContainsFunc(recorders, func(r *recorder) bool { return countIntactMessages(r) == 0 }); healTime += step {
+			broadcastFor(step, sender, transport.MaxPayload)
+		}
+		if count := sender[0].GetStats().UnusablePathPeers; count > 0 {
+			t.Errorf("%d paths are reported as unusable, expected none", count)
+		}
+	})
+	return healTime
+}
+
+func TestHealOntoASmallMTUCostsAFewRoundTrips(t *testing.T) {
+	const maxHealTime = 3 * time.Second
+	if healTime := measureHealTime(t, 1300); healTime > maxHealTime {
+		t.Errorf("full messages arrived %v after the heal, expected at most %v", healTime, maxHealTime)
 	}
 }

@@ -39,6 +39,8 @@ type survey struct {
 	quorumLostAt instant
 }
 
+func (s *survey) hasRecentOutage(now instant) bool { return now-s.quorumLostAt < sweepDuration }
+
 // getWeight is the stake, plus one so that peers without any are drawn too.
 func (p *peer) getWeight() float64 { return float64(p.stake) + 1 }
 
@@ -136,7 +138,7 @@ func (t *Transport) checkQuorum(now instant) {
 // part of their links to relay its shards. Without a quorum every peer does, so that a healed partition loses no data.
 func (t *Transport) admitData(p *peer, now instant) bool {
 	if p.isUnheard() {
-		return now-t.survey.quorumLostAt < sweepDuration
+		return t.survey.hasRecentOutage(now)
 	}
 	if p.unansweredCount < maxUnansweredMessages {
 		p.unansweredCount++
