@@ -87,15 +87,19 @@ func (t *Transport) dropStartedMessages(p *peer) {
 }
 
 // checkDuePaths advances a cursor over the peers, so its traffic does not grow with their count.
-// Without a quorum it includes unreachable peers, so that the first answers after a heal are those of checks.
 func (t *Transport) checkDuePaths(now instant) {
 	for visitCount := 0; visitCount < len(t.ring) && t.pathCheckBudget > 0; visitCount++ {
 		t.pathCursor = (t.pathCursor + 1) % len(t.ring)
-		if p := t.ring[t.pathCursor]; p.path.isCheckDue(now) && (p.isReachable() || t.survey.hasRecentOutage(now) && p.current != nil) {
+		if p := t.ring[t.pathCursor]; p.isReachable() && p.path.isCheckDue(now) {
 			t.checkPath(p, now)
 			t.pathCheckBudget--
 		}
 	}
+}
+
+// isPathInDoubt reports that the full size was not confirmed since a recent outage.
+func (t *Transport) isPathInDoubt(p *peer, now instant) bool {
+	return t.survey.hasRecentOutage(now) && p.path.confirmedAt < t.survey.quorumLostAt
 }
 
 // checkPath sends padded probes and then small pings, whose answers tell a size limit from an outage. Paths change with an outage
@@ -103,15 +107,15 @@ func (t *Transport) checkDuePaths(now instant) {
 func (t *Transport) checkPath(p *peer, now instant) {
 	h, attemptCount, kind := &p.path, 1, byte(controlPing)
 	h.pingedAt, h.checkDue, h.hasReducedPong = now, now+confirmationLifetime, false
-	if h.isParallel = !h.isReduced() && (t.survey.hasRecentOutage(now) || now-t.lastReduction < sweepDuration); h.isParallel {
+	if h.isParallel = !h.isReduced() && (t.isPathInDoubt(p, now) || now-t.lastReduction < sweepDuration); h.isParallel {
 		attemptCount = pathCheckAttempts + 1
 	}
 	if h.fullLossCount > 0 {
 		kind = controlLimitPing
 	}
-	for range attemptCount {
+	for attempt := range attemptCount {
 		t.sendPing(p, p.current.address, controlPing, now-2, MaxDatagram)
-		if h.fullLossCount > 0 || h.isParallel {
+		if h.fullLossCount > 0 || attempt >= pathCheckAttempts-1 {
 			t.sendPing(p, p.current.address, controlPing, now-1, reducedDatagram)
 		}
 	}

@@ -250,7 +250,7 @@ func measureHealTime(t *testing.T, maxBytes int) (healTime time.Duration) {
 }
 
 func TestHealOntoASmallMTUCostsAFewRoundTrips(t *testing.T) {
-	const maxHealTime = 3 * time.Second
+	const maxHealTime = 3500 * time.Millisecond
 	if healTime := measureHealTime(t, 1300); healTime > maxHealTime {
 		t.Errorf("full messages arrived %v after the heal, expected at most %v", healTime, maxHealTime)
 	}

@@ -125,7 +125,7 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 // observePath uses the size, source and flags of an authentic packet.
 func (t *Transport) observePath(p *peer, packet Packet, plaintext []byte, now instant) {
 	// After an outage the flag may describe the earlier path.
-	if plaintext[0]&fullSizeFlag != 0 && !t.survey.hasRecentOutage(now) {
+	if plaintext[0]&fullSizeFlag != 0 && !t.isPathInDoubt(p, now) {
 		t.confirmFullPath(p, now)
 	}
 	if len(packet.Data) == MaxDatagram {

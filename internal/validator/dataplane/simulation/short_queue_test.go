@@ -11,7 +11,7 @@ func TestSharedLinksWithShortQueuesCarryTheLoad(t *testing.T) {
 	t.Parallel()
 	scenario := newSmallUplinksScenario(*firstSeed, 0)
 	scenario.Network.SharedQueueTime, scenario.Phases[0].Duration, scenario.Faults = 5*time.Millisecond, 20*time.Second, nil
-	if result := Run(scenario); result.UsualP99 > maxP99 {
-		t.Errorf("the p99 is %v, expected at most %v", result.UsualP99, maxP99)
+	if p99 := Run(scenario).ComputeP99(0, scenario.computeLoadEnd(), nil); p99 > maxP99 {
+		t.Errorf("the p99 is %v, expected at most %v", p99, maxP99)
 	}
 }
