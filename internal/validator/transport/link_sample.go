@@ -132,11 +132,12 @@ func (c *RateControl) startSample(targetNoise time.Duration, now instant) {
 func (c *RateControl) sendFillerPulse(byteCount int, now instant) {
 	s := &c.sample
 	// The peers take turns, and the turns of the second half end with a ping. The train itself can pass an overflowed queue.
-	turnPackets := max(byteCount/MinPathMTU/len(s.peers)/(2*fillerPingCount), 1)
-	for turn := range 2 * fillerPingCount {
+	const turnCount = 2 * fillerPingCount
+	peerPackets := max(byteCount/MinPathMTU/len(s.peers), turnCount)
+	for turn := range turnCount {
 		for _, known := range s.peers {
-			for index := range turnPackets {
-				if turn < fillerPingCount || index < turnPackets-1 {
+			for remaining := (peerPackets + turn) / turnCount; remaining > 0; remaining-- {
+				if turn < fillerPingCount || remaining > 1 {
 					c.prober.SendPadding(known.id, reducedDatagram)
 				} else {
 					c.prober.SendPing(known.id, s.trains[beforePulse].getFillerTimestamp(), reducedDatagram)
@@ -146,7 +147,7 @@ func (c *RateControl) sendFillerPulse(byteCount int, now instant) {
 		}
 	}
 	c.sendTrain(now)
-	s.trains[afterPulse].sentBytes += 2 * fillerPingCount * len(s.peers) * turnPackets * MinPathMTU
+	s.trains[afterPulse].sentBytes += len(s.peers) * peerPackets * MinPathMTU
 }
 
 // hasOverflowed reports that the pulse lost clearly more of its pings to known than the train before it.
