@@ -32,6 +32,9 @@ func TestOnlyLossThatBurstsCauseLowersTheRate(t *testing.T) {
 		if rate := control.GetRate(); rate != testCase.expectedRate {
 			t.Errorf("after %s the rate is %d, expected %d", name, rate, testCase.expectedRate)
 		}
+		if expected := testCase.expectedRate < initialRate; control.hasShortQueue != expected {
+			t.Errorf("after %s hasShortQueue is %t, expected %t", name, !expected, expected)
+		}
 	}
 }
 
