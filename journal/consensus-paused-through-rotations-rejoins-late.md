@@ -14,5 +14,8 @@ The next block took 9 to 11 s in the script's trials.
 
 **Tests.** `TestBufferedBlockDoesNotDelayTheRejoinAfterMissedRotations` took 26 s without the fix in 5 of 5 runs, and takes at most 11 s with it. `TestRefusingUnlistedInitiationsKeepsOnlyExistingSessions`.
 
-**Still open.** A model tester showed that a restart just after the return loses those sessions too, with the same delay. No fix was tried; one would make a peer initiate sooner than `sessionTimeout`.
-`TestRestartDoesNotDelayTheRejoinAfterMissedRotations` is expected to fail as `consensus-restart-after-missed-rotations-rejoins-late`.
+## A restart just after the return
+
+`consensus-restart-after-missed-rotations-rejoins-late`: the restart loses those sessions too, with the same delay. A shorter `sessionTimeout` would cause a handshake for each pair after every partition, so it was not tried.
+The restarted validator does initiate, to the keys that its peers have retired. A peer now takes such an initiation, after the session's last packet, as a reason to replace a session that has failed a probe.
+Anyone can forge it, and gains only a handshake that was due within 20 s. `TestRestartDoesNotDelayTheRejoinAfterMissedRotations` was an expected failure, and passed 10 of 10 runs.

@@ -34,8 +34,9 @@ Repairs do not count in the load. They would raise the rate, and subtracting the
 
 On a quiet host with 32 cores, `shared-uplinks-96` then drained in 21.0 and 19.5 s, with later gaps of 3.7 and 2.6 s. The fourth release took 50 to 65 s.
 
-## Open: shared queues of 5 ms
+## Shared queues of 5 ms
 
+[short-queues.md](short-queues.md) continues this.
 That scenario drains in 58.8 s (one run), and `small-uplinks` does not carry its load even before the fault, with these rules or the earlier ones. A relay sends a shard to all peers in one burst, of 115 KB among 96 validators,
 and the queue holds 250 KB. So packets are lost at any rate of batches. One simulated run of each pacer, which was changed for every validator:
 

@@ -70,3 +70,8 @@ A link fell to 12 MB/s with a queue of 5 ms, under a load of 16 MB/s and a rate 
 | **The same, less the loss of the ordinary trains, with no backoff** | 30 of 30 | 29 of 30 lost nothing, and one 4% |
 
 A load so smooth that the queue never empties loses the trains' pings too, and is taken for random loss. Receivers' packet counts were not used: among 2,000 validators, seven peers get about ten packets a second.
+
+## Why the expected failure stays
+
+Its single pulse must raise 20 MB/s by at most 25%, while `TestPulseErrorUnderReorderingJitter` requires a single pulse with the same noise to raise 11.5 MB/s to 85% of what it measured. A cap of exactly 1.25 on later rises would satisfy both,
+by a coincidence of their numbers, and would need many more pulses to reach 1 Gbit/s. A real fix needs a better measurement, such as receivers' byte counts.

@@ -44,3 +44,18 @@ Ethernet has room for only 1,452 bytes.
 Behind Linux routers with an MTU of 1,420 and no ICMP, no full-size message arrived and the path counted as full. By default Linux sets Don't Fragment on
 a single datagram and omits it on a segmented send, so the routers fragmented the padded probe and dropped the messages. `IP_PMTUDISC_PROBE` sets it on all.
 `TestFullMessagesPassRoutersWithASmallMTUAndNoICMP` builds those routers in network namespaces: 0 messages in 20 s before, and 10 in 1.7 s after.
+
+## A heal onto a smaller MTU
+
+`TestHealOntoASmallMTUCostsAFewRoundTrips` has 24 peers and 300 ms of jitter. After a partition of 15 s, a full message reaches all of them in 0.3 to 0.4 s if the path is unchanged.
+
+| Change, each with the bold ones above it | With datagrams of at most 1,300 bytes, 6 to 16 runs |
+| --- | --- |
+| Before | 5.6 to 6.7 s |
+| **All attempts at once after an outage or a reduction; a reduction allows more checks at once, not a second later** | 4.1 to 4.8 s |
+| Also checking unreachable peers during the outage | 3.5 to 4.4 s |
+| That, and ignoring the full-size flag after an outage | 1.2 to 1.5 s, but 18% more packets than messages in another test, whose limit is 10% |
+| **Only ignoring that flag, until the path is confirmed again** | 2.2 to 2.9 s, and 8.6% |
+
+The flag was the surprise: a peer's first packet after the heal confirmed a datagram from before the partition, which postponed the check by 2 to 3 s.
+About half of what is left is the time until the peers count as reachable.

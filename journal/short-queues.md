@@ -1,0 +1,35 @@
+# Shared links with short queues
+
+**Problem.** With `queue_ms` 5, `shared-uplinks-96` drained in 59 s instead of 20. A relay's burst of up to 256 KiB overflowed a queue of 250 kB at any load, and the data plane took that loss for a full link ([one-rate.md](one-rate.md)).
+
+**Method.** The joint simulator's `shared-uplinks` study with 48 validators, a core for each, and links of 364 Mbit/s, which keeps the headroom. A validator's part of a link is 6.5 MB/s. With 96 validators that study is short of CPU time, and shows little of the links.
+Each figure is the drain of one seed, in seconds, from seed 1. "Small" is the study `small-uplinks`, whose queue holds 50 kB.
+
+| Pacer | 48 validators | Small |
+| --- | --- | --- |
+| Any, with queues of 200 ms | 22, 22, 22, 20 | 24, 26, 26, 24 |
+| Before | 62 | 94, and a p99 of 23 s before the fault |
+| A burst of 256 KiB at a fixed 9 MB/s | 60 | |
+| A burst of 32 KiB at a fixed 20, 11.5 and 7 MB/s | 34; 30; 22 | |
+| A burst of 16 KiB at a fixed 5, 3.5 and 2.5 MB/s | | 42; 28; 51 |
+| The recent rate times 1.15, plus the backlog in 1 s | 40 | 30 |
+| The recent rate, plus the backlog in 150 ms | 26, 30, 28 | 30, 30, 32, with one stall of 6 s from lost votes |
+| **That, and consensus spread over 25 ms** | 26, 41, 24, 28 | 30, 32, 30, 30 |
+| That, with 300 ms for data | 26, 36, 24, 42 | 32, 30, 32, 30 |
+| The bold one, and at most 6.8 MB/s | 22, 31, 20, 24 | |
+
+- **The burst mattered, not the rate.** The best fixed rate is a validator's part of the link, which no pulse can measure. The recent rate approximates it with no signal, so random loss cannot lower it.
+- **A late timer** would bound the rate if the bucket held only 16 KiB. It holds that only while nothing waits.
+- **The cost** is 0.1 s in the p99 under 300 ms of jitter. Without jitter, a large burst takes some tens of milliseconds. Links with long queues are unchanged.
+- **The target of 24 s is missed.** The capacity overshoots the link, and no queue then slows the senders' windows. The last row shows what a perfect loss-driven ceiling could gain. It was not built: pings find 10% of loss
+  only after about 2 s, when the data plane has already reacted, and it would be a second loop on the same signal.
+- Real processes, with 16 validators as in the small study, had a p99 of 3.5 s before the fault, and drained in 44 s, in one run on four busy cores.
+
+## Finding the short queue
+
+The filler pulse after a start finds it, or a later pulse, or the loss sample. On 400 Mbit/s with 5 ms, 3 of 32 real validators missed it at their start, and measured 38 to 42 MB/s: probably they were preempted, and sent no faster than the link.
+Twelve pings for each peer among the filler missed it 4 times, and were removed; the commit "Keep the length of the filler pulse" has them. Such a validator sends bursts until a backlog starts another pulse.
+
+## The other controllers
+
+Catch-up's three windows stay. They bound the inbound link, of which the sending rate knows nothing.
