@@ -41,22 +41,22 @@ Mean intervals in `TestLedgerAdvancesWithSlowQuorum`, in s, over its five seeds:
 
 ## Resumption
 
-The time from the end of an outage of 45% of stake to the next block, in s: the median and the longest of 100 seeds, with 16 validators and 250 ms rounds.
+The time from the end of an outage of 45% of stake to the next block, in s: the median and the longest of 100 seeds for the extension and 50 for ticks, with 16 validators and 250 ms rounds.
 
 | Outage | WAN: extension | WAN: ticks | Jitter: extension | Jitter: ticks |
 | --- | --- | --- | --- | --- |
-| Partition of 3 s | 0.8; 1.5 | 0.6; 2.7 | 1.2; 2.0 | 0.7; 2.8 |
-| Partition of 70 s | 0.8; 1.5 | 0.8; 1.7 | 1.2; 2.1 | 1.2; 2.1 |
-| Pause of 3 s | 0.6; 0.7 | 0.1; 0.2 | 1.0; 1.3 | 0.2; 0.5 |
-| Restart | 0.9; 1.1 | 0.9; 1.2 | 2.4; 2.8 | 2.6; 3.1 |
+| Partition of 3 s | 0.8; 1.5 | 0.5; 1.8 | 1.2; 2.0 | 0.7; 2.1 |
+| Partition of 70 s | 0.8; 1.5 | 0.7; 1.5 | 1.2; 2.1 | 1.0; 2.1 |
+| Pause of 3 s | 0.6; 0.7 | 0.1; 0.2 | 1.0; 1.3 | 0.1; 0.3 |
+| Restart | 0.9; 1.1 | 0.9; 1.1 | 2.4; 2.8 | 2.5; 3.0 |
 
-After a short outage nobody has timed out, so the period usually continues. If it has split, it now fails later. With 2 s rounds the longest time was 4.0 s.
+After a short outage nobody has timed out, so the period usually continues. If it has split, it now fails later.
 
 ## Wrong guesses
 
 - The last step now always prefers the leading proposal. That first made 15 periods fail in 150 runs with 500 ms executions, instead of 3, because the leader changed while the last votes were cast.
   Requiring a third of the seats of a leader gave 20. Waiting longer unless the choice is both the best and the leading proposal gave 3.
 - With five ticks, of which the last followed the timer, 2 of 1,000 stall seeds took over 10 s: under jitter a tick that needs everyone takes 0.5 s, and a restart fences two periods.
-  Four ticks with copies, and timeouts of 1 s once ticks run, fixed that. The two tables are from the version with five.
+  Four ticks with copies, and timeouts of 1 s once ticks run, fixed that. The mean intervals above are from the version with five.
 - Two quorums in step 0 divide the prepare votes in about one WAN round of 1,500, and cost 3 s. Delaying a quorum while a better proposal has votes, or is known, changed nothing: 5 and 4 of 60 runs, against 3.
   The first quorum usually forms before the better proposal arrives.
