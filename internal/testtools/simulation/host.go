@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ type Hosts struct {
 	// ShardsPerSecond is the rate at which each validator receives shards, and NeededShardPercent is the
 	// share of a batch's shards that decodes it.
 	ShardsPerSecond, NeededShardPercent int
+	// StallShare is the share of the time in which a validator on the median machine waits for a core, or for its own other work.
+	// It is lognormal over the machines.
+	StallShare float64
 }
 
 const (
@@ -31,11 +35,13 @@ const (
 	sendBytesPerSecond = 23_000_000
 	// meanPollDelay is the mean wait of a packet in a polled socket.
 	meanPollDelay = 2 * millisecond
+	// A stall's length is exponential, with the mean baseStallLength/(1-share), as the wait in a queue.
+	baseStallLength, maxStallShare = 10 * millisecond, 0.85
 )
 
 // host is one machine, with a first-in, first-out queue in each direction.
 type host struct {
-	slowdown                  float64
+	slowdown, stallShare      float64
 	sendIdleAt, receiveIdleAt time.Duration
 }
 
@@ -50,6 +56,9 @@ func (s *simulator) initializeHosts() {
 	hosts := make([]host, s.Hosts.Count)
 	for index := range hosts {
 		hosts[index].slowdown = (2 + 2*s.random.Float64()) / 3
+		if s.Hosts.StallShare > 0 {
+			hosts[index].stallShare = min(s.Hosts.StallShare*math.Exp(s.random.NormFloat64()/2), maxStallShare)
+		}
 	}
 	for _, p := range s.processes {
 		p.uplink = &uplink{host: &hosts[int(p.id)%len(hosts)], pacer: transport.NewPacer(sendBytesPerSecond), queues: make(map[protocol.ValidatorID][]queuedMessage)}
@@ -60,6 +69,19 @@ func (s *simulator) initializeHosts() {
 }
 
 func (p *process) hasHostCosts() bool { return p.uplink != nil && p.getHeight() >= firstChargedHeight }
+
+// isStalled reports whether p gets no CPU time until p.uplink.stallEnd.
+func (p *process) isStalled() bool {
+	u := p.uplink
+	if !p.hasHostCosts() || u.host.stallShare == 0 {
+		return false
+	}
+	for u.stallEnd <= p.now {
+		u.stallStart = u.stallEnd + time.Duration(p.random.ExpFloat64()*float64(baseStallLength)/u.host.stallShare)
+		u.stallEnd = u.stallStart + time.Duration(p.random.ExpFloat64()*float64(baseStallLength)/(1-u.host.stallShare))
+	}
+	return u.stallStart <= p.now
+}
 
 // getBacklog returns the time until p has done the work for the events that it has handled.
 func (p *process) getBacklog() time.Duration {

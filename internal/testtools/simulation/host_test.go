@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"testing"
@@ -55,24 +56,26 @@ func TestRoundsDoNotQueueOnSaturatedLinks(t *testing.T) {
 var (
 	hostCount      = flag.Int("hosts", 0, "machines of BenchmarkHosts; 0 gives each 8 validators")
 	hostPacketTime = flag.Duration("packet-time", 30*time.Microsecond, "mean time for each datagram of BenchmarkHosts")
+	hostStallShare = flag.Float64("stall-share", 0, "Hosts.StallShare of BenchmarkHosts")
 )
 
 // BenchmarkHosts is BenchmarkProfiles for the stake and links of a lab scenario at 4,000 transfers/s on
 // shared machines. wait-p99 is from a transfer's submission.
 func BenchmarkHosts(b *testing.B) {
-	for _, name := range []string{"wan-64", "jitter-64", "reference-1000", "reference-1000-failure", "reference-2000"} {
+	for _, name := range []string{"wan-64", "jitter-64", "reference-1000", "reference-1000-failure", "reference-2000", "instant-wan-2000", "instant-jitter-2000"} {
 		b.Run(name, func(b *testing.B) {
 			file, err := labscenario.Read("../../../scenarios/" + name + ".json")
 			if err != nil {
 				b.Fatal(err)
 			}
+			file.Validators.Count = cmp.Or(*validatorCount, file.Validators.Count)
 			layout := file.BuildLayout()
 			scenario := NewScenario(*firstSeed, len(layout.Validators), Links{Jitter: file.Network.Jitter.Duration(), Loss: file.Network.LossPercent / 100})
 			for id, validator := range layout.Validators {
 				scenario.Stakes[0][id], scenario.Regions = validator.Stake, append(scenario.Regions, validator.Region)
 			}
 			scenario.RegionDelays = layout.RegionDelays
-			scenario.Hosts = &Hosts{Count: *hostCount, PacketTime: *hostPacketTime, ShardsPerSecond: 1950, NeededShardPercent: 89}
+			scenario.Hosts = &Hosts{Count: *hostCount, PacketTime: *hostPacketTime, ShardsPerSecond: 1950, NeededShardPercent: 89, StallShare: *hostStallShare}
 			if scenario.Hosts.Count == 0 {
 				scenario.Hosts.Count = len(layout.Validators) / 8
 			}
@@ -81,6 +84,11 @@ func BenchmarkHosts(b *testing.B) {
 			}
 			scenario.Parameters.EpochRounds, scenario.Costs = uint32(file.Validators.EpochRounds), Costs{Execution: 11 * millisecond, Sync: 3 * millisecond}
 			scenario.IsEncoded, scenario.ManifestLength = true, 40
+			if file.Validators.SitesPerFirm > 0 {
+				// A validator receives an eighth of the shards from other machines, and blocks are an eighth as large.
+				scenario.Hosts.ShardsPerSecond /= 8
+				scenario.Parameters.RoundIntervalMillis, scenario.Costs.Execution, scenario.ManifestLength = 250, 3*millisecond, 8
+			}
 			scenario.HealthyRounds, scenario.HealthyTimeout = warmupRounds+*profileRounds, time.Hour
 			result := Run(scenario)
 			if result.Violation != nil {

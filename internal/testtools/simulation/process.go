@@ -279,6 +279,7 @@ func (p *process) registerBlock(block *builtBlock) protocol.Hash {
 
 func (p *process) validateBlock(request consensus.ValidateBlock) {
 	block := p.blocks[request.Hash]
+	p.result.ValidationCount++
 	if request.Parent.Header.Hash(p.network) != block.Header.Parent {
 		p.reportViolation("%w: validator %d validates a block on another parent", ErrContract, p.id)
 	}

@@ -101,6 +101,7 @@ func reportProfile(b *testing.B, result Result, height uint64) {
 	for unit, mean := range means {
 		b.ReportMetric(mean, unit)
 	}
+	b.ReportMetric(getValidationsPerRound(result), "validations")
 	b.ReportMetric(float64(countExtraPeriods(blocks)), "extra-periods")
 }
 

@@ -223,6 +223,8 @@ type Result struct {
 	Accused protocol.Bitmap
 	// EarlyPrepareCount counts the prepare votes that honest validators sent before they applied the parent.
 	EarlyPrepareCount int
+	// ValidationCount counts the proposals that validators validated.
+	ValidationCount int
 	// DiskFaults counts the restarts by their disk fault.
 	DiskFaults [EmptyDisk + 1]int
 }

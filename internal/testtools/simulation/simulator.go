@@ -114,6 +114,9 @@ func (s *simulator) runTask(t task) {
 	switch {
 	case p != nil && p.isPaused:
 		p.deferred = append(p.deferred, t)
+	case p != nil && p.isStalled():
+		t.at = p.uplink.stallEnd
+		s.queue.push(t)
 	case t.run != nil:
 		t.run()
 	case p.core != nil && !p.isHiddenFromCore(t.message):

@@ -30,6 +30,8 @@ type uplink struct {
 	writeEnd, wakeAt time.Duration
 	// busyUntil is when the core has done the work for the events that it has handled.
 	busyUntil time.Duration
+	// stallStart and stallEnd bound the present or next stall.
+	stallStart, stallEnd time.Duration
 }
 
 type queuedMessage struct {
@@ -107,7 +109,7 @@ func (p *process) wakeSender(at time.Duration) {
 		return
 	}
 	u.wakeAt = at
-	p.schedule(at-p.now, func() {
+	p.runAfter(at-p.now, func() {
 		if u.wakeAt == at {
 			u.wakeAt = 0
 			p.writePackets()

@@ -16,6 +16,8 @@ const (
 	rankUnit = 1000
 	// runnerUpRank is the rank from which a proposer sends no body, and in period 0 nothing, unless the better proposals fail.
 	runnerUpRank = 5 * rankUnit
+	// displaceableRank is the rank from which a better proposal exists in at least 40% of the periods.
+	displaceableRank = rankUnit / 2
 )
 
 // maxCensoringBlocks bounds the validations spent on passing over blocks that omit an overdue batch. If
@@ -427,8 +429,7 @@ func (c *Core) obtainBestProposals(r *round) {
 			}
 			continue
 		}
-		// Validation is costly, so a proposal that a better one will probably displace waits for it.
-		if candidate.rank >= rankUnit && !c.pollTimer(p.start+p.timers.priority*time.Duration(min(candidate.rank, 2*rankUnit))/(4*rankUnit)) {
+		if candidate.rank >= displaceableRank && !c.pollTimer(p.start+c.getDisplacementWait(p, candidate)) {
 			return
 		}
 		if candidate == p.proposer.candidate && !p.proposer.hasSentBody {
@@ -446,6 +447,16 @@ func (c *Core) obtainBestProposals(r *round) {
 			return
 		}
 	}
+}
+
+// getDisplacementWait returns the time from the start of p for which a better proposal may save the work on candidate.
+// A validation begins as late as the vote of step 0 permits.
+func (c *Core) getDisplacementWait(p *period, candidate *candidate) time.Duration {
+	wait := p.timers.priority * time.Duration(min(candidate.rank, 2*rankUnit)) / (4 * rankUnit)
+	if candidate.block.validity == validityUnknown {
+		wait = max(wait, p.timers.priority-c.timing.getValidationLead())
+	}
+	return wait
 }
 
 // obtainBlock pulls and validates a block that a quorum has named.

@@ -102,6 +102,14 @@ func (t *timing) getExecutionTimeout() time.Duration {
 	return min(3*t.executionDurations.Get(50), maxExtension)
 }
 
+// getValidationLead returns how long before its vote a validator must begin to validate a block.
+func (t *timing) getValidationLead() time.Duration {
+	if t.executionDurations.Len() < executionSampleCount {
+		return Never
+	}
+	return 2 * t.executionDurations.Get(50)
+}
+
 // addPriorityDelay drops a delay that no timer could cover. It shows a pause or an outage, and not the network.
 func (t *timing) addPriorityDelay(delay time.Duration) {
 	if delay <= 2*maxPriorityTimeout {
