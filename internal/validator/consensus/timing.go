@@ -20,6 +20,9 @@ const (
 	// Rounds of an interval below shortIntervalLimit spend more messages to save time. Longer ones keep their interval
 	// without that, and would only add load when they are late.
 	shortIntervalLimit = time.Second
+	// maxStallDelay is the median lateness of timers up to which short rounds keep their pace. A validator that slowed down
+	// for less would start each round after its peers, and split their committee. See journal/round-cost.md.
+	maxStallDelay = 20 * time.Millisecond
 	// laterPeriodDelay is the message delay after period 0. Ticks lengthen a period on slower links.
 	laterPeriodDelay = 200 * time.Millisecond
 	// jitterThreshold is the message delay above which small broadcasts are sent in several copies.
@@ -134,6 +137,11 @@ func (t *timing) estimateArrival(rangePercent time.Duration) time.Duration {
 	return min(high+(high-low)*rangePercent/100+minPriorityTimeout, maxPriorityTimeout)
 }
 
+// isShortOfCPU reports whether rounds must slow down for the CPU.
+func (t *timing) isShortOfCPU() bool {
+	return t.contention.IsContended() && (t.interval >= shortIntervalLimit || t.contention.GetMedianDelay() > maxStallDelay)
+}
+
 // computeTimers never lengthens a timer because of the period's number: faulty stake can make any number of
 // periods fail, and would then decide how long the recovery takes.
 func (t *timing) computeTimers(period uint32) periodTimers {
@@ -143,14 +151,14 @@ func (t *timing) computeTimers(period uint32) periodTimers {
 		delay = laterPeriodDelay
 	}
 	priority, step := t.getPriorityTimeout(), max(delay*3/2+50*time.Millisecond, minStepTimeout)
-	if t.contention.IsContended() {
+	if t.isShortOfCPU() {
 		// The best proposer may be waiting for the CPU too. So may the votes of step 0, which those of
 		// another step would delay further.
 		priority, step = delay*3/2, 2*step
 	}
 	timers := periodTimers{priority: priority, step: step, validation: max(4*step, minValidationTimeout)}
 	timers.stakeVote = timers.validation
-	if period == 0 && t.interval < shortIntervalLimit && !t.contention.IsContended() {
+	if period == 0 && t.interval < shortIntervalLimit && !t.isShortOfCPU() {
 		// In short rounds a split decides the longest waits. The block's execution takes a share of the interval.
 		timers.stepAdvance = max(step-max(delay, t.interval/3), 0)
 	}
@@ -192,7 +200,7 @@ func (t *timing) isQueueing() bool {
 
 // isSaturated reports whether another round in flight would only wait for the CPU or the links.
 func (t *timing) isSaturated() bool {
-	return t.contention.IsContended() || t.isQueueing() && t.getMessageDelay() > maxPathDelay
+	return t.isShortOfCPU() || t.isQueueing() && t.getMessageDelay() > maxPathDelay
 }
 
 // copiesVotes reports whether committee, prepare and commit votes are sent twice.

@@ -61,3 +61,16 @@ func TestOnlyLateMessagesInOrderCountAsAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestShortRoundsSlowDownOnlyForMuchLaterTimers(t *testing.T) {
+	measured := newTiming(250 * time.Millisecond)
+	normal := measured.computeTimers(0)
+	for delay, isExpected := range map[time.Duration]bool{10 * time.Millisecond: false, 30 * time.Millisecond: true} {
+		for range 32 {
+			measured.contention.RecordDelay(delay)
+		}
+		if isSlower := measured.computeTimers(0) != normal; isSlower != isExpected || measured.isSaturated() != isExpected {
+			t.Errorf("with timers %s late, longer timeouts are %v and isSaturated is %v, expected %v", delay, isSlower, measured.isSaturated(), isExpected)
+		}
+	}
+}

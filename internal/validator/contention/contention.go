@@ -26,8 +26,11 @@ func (m *Meter) RecordDelay(delay time.Duration) { m.delays.Add(delay) }
 
 // IsContended reports whether this process usually waits for the CPU.
 func (m *Meter) IsContended() bool {
-	return m.delays.Len() >= minSampleCount && m.delays.Get(50) >= contendedDelay
+	return m.delays.Len() >= minSampleCount && m.GetMedianDelay() >= contendedDelay
 }
+
+// GetMedianDelay returns the lateness that half of the timers exceed. The Meter must have a sample.
+func (m *Meter) GetMedianDelay() time.Duration { return m.delays.Get(50) }
 
 // GetHighDelay returns the lateness that a quarter of the timers exceed. The Meter must have a sample.
 func (m *Meter) GetHighDelay() time.Duration { return m.delays.Get(75) }
