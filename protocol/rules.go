@@ -52,7 +52,7 @@ type Rules struct {
 	PreparesEarly bool
 	// CommitsRoundInterval gives a header its RoundIntervalMillis.
 	CommitsRoundInterval bool
-	// HalvesFirstCommittee gives step 0 of period 0 half the seats and half the threshold of the other committees.
+	// HalvesFirstCommittee gives step 0 of period 0 half the seats of the other committees.
 	HalvesFirstCommittee bool
 	// BroadcastsSignatureHints lets a validator broadcast a batch with hints for its signatures, which earlier releases cannot parse.
 	BroadcastsSignatureHints bool

@@ -35,7 +35,9 @@ func (r Role) GetExpectedSeats(parameters *protocol.Parameters) uint32 {
 	}
 }
 
-// GetThreshold returns the seats of a quorum, for a committee's role. It is the same share of every committee, rounded up.
+// GetThreshold returns the seats of a quorum, for a committee's role. It exceeds half of the expected seats by the same margin
+// in every committee, because two quorums in a divided one cost a period.
 func (r Role) GetThreshold(parameters *protocol.Parameters) uint32 {
-	return (parameters.CommitteeThreshold*r.GetExpectedSeats(parameters) + parameters.CommitteeSeats - 1) / parameters.CommitteeSeats
+	expectedSeats := r.GetExpectedSeats(parameters)
+	return min(parameters.CommitteeThreshold-(parameters.CommitteeSeats-expectedSeats)/2, expectedSeats)
 }

@@ -27,7 +27,9 @@ function getExpectedSeats({ parameters }: Network, role: number): number {
 }
 
 export function getCommitteeThreshold(network: Network, role: number): number {
-  return Math.ceil((network.parameters.committee_threshold * getExpectedSeats(network, role)) / network.parameters.committee_seats);
+  const { committee_seats: seats, committee_threshold: threshold } = network.parameters;
+  const expectedSeats = getExpectedSeats(network, role);
+  return Math.min(threshold - Math.floor((seats - expectedSeats) / 2), expectedSeats);
 }
 
 export function computeRoundSeed(network: Network, header: Header): string {

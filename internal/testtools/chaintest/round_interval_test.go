@@ -38,9 +38,9 @@ func buildVersion5Vectors(ledger *Ledger) []section {
 		}},
 		{name: "lowest_round_interval", height: 49, alterDraft: setRoundInterval(protocol.LowestRoundIntervalMillis)},
 		{name: "highest_round_interval", height: 53, alterDraft: setRoundInterval(protocol.HighestRoundIntervalMillis)},
-		{name: "first_committee_at_threshold", height: 46, alterRecord: setFirstCommittee(28)},
-		{name: "first_committee_one_seat_below_threshold", height: 46, cause: verify.ErrCommitteeThreshold, alterRecord: setFirstCommittee(27)},
-		{name: "threshold_of_first_committee_in_version_4", height: 44, cause: verify.ErrCommitteeThreshold, alterRecord: setFirstCommittee(28)},
+		{name: "first_committee_at_threshold", height: 46, alterRecord: setFirstCommittee(30)},
+		{name: "first_committee_one_seat_below_threshold", height: 47, cause: verify.ErrCommitteeThreshold, alterRecord: setFirstCommittee(29)},
+		{name: "threshold_of_first_committee_in_version_4", height: 43, cause: verify.ErrCommitteeThreshold, alterRecord: setFirstCommittee(30)},
 		{name: "threshold_of_first_committee_in_step_1", height: 46, cause: verify.ErrCommitteeThreshold, alterRecord: func(d *Draft, r *verify.Record) {
 			votes := d.CollectVotes(0, 1)
 			r.Certificate.Committee = buildQuorum(0, 1, votes[:len(votes)-1])

@@ -450,10 +450,10 @@ func (c *Core) obtainBestProposals(r *round) {
 }
 
 // getDisplacementWait returns the time from the start of p for which a better proposal may save the work on candidate.
-// A validation begins as late as the vote of step 0 permits.
+// In period 0, a validation begins as late as the vote of step 0 permits.
 func (c *Core) getDisplacementWait(p *period, candidate *candidate) time.Duration {
 	wait := p.timers.priority * time.Duration(min(candidate.rank, 2*rankUnit)) / (4 * rankUnit)
-	if candidate.block.validity == validityUnknown {
+	if p.Period == 0 && candidate.block.validity == validityUnknown {
 		wait = max(wait, p.timers.priority-c.timing.getValidationLead())
 	}
 	return wait
