@@ -38,7 +38,8 @@ Each figure is one seed, so differences under 30 ms in a p99 of the stalled mode
 | Short rounds slow down from 20 ms of timer lateness, instead of 5 ms | Stalled: p99 1,562 became 1,342 ms, the interval 332 became 268 ms, and second steps 14.6% became 8.3% | See below |
 | A validated proposal's batches are synced while the committee votes | One sync less before the prepare vote, by count. A save took 4.4 ms on average, and three times that on the slowest tenth | A displaced proposal adds a sync |
 | The commit register is written once a second | 0.75 syncs less a round, by count | Damage to the last block of that second counts as a torn write |
-| THIRDCOPY |
+| A third copy of proposals and votes in short rounds under jitter, unless timers are late | Plain p99 under jitter: 1,347 became 1,207 ms, with a threshold of 28. Alone, the committee's copy gains 74 ms, the proposal's 45, and the stake vote's 41 in the median. With 500 validators on stalling hosts the median gains 50 ms, and the p99 nothing | 168 messages became 219, and 192 became 275 on those hosts, where 100 seats needed 250. The gain needs jitter that is independent for each packet |
+| A second draw of period 0 makes an aggregator only if fewer than 6 are known | With step 1 in half of the rounds, 15.0 aggregators became 10.6. On saturated links a block takes 0 to 33 ms less in four seeds | Fewer aggregators remain after an attack on those of step 0 |
 
 ### The threshold
 

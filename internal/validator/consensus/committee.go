@@ -179,12 +179,14 @@ func (c *Core) chooseCandidate(r *round, step uint8) *candidate {
 
 func (c *Core) castCommitteeVote(r *round, step uint8, choice *candidate) {
 	p := r.period
+	// Each validator's first draw can make it an aggregator, so a period has the expected number. More would add packets to a late round.
+	mayAggregate := p.firstVoteTime == 0 || p.Period > 0 || len(p.aggregators) < aggregatorSeats/2
 	p.steps[step].hasDrawn, p.firstVoteTime = true, cmp.Or(p.firstVoteTime, c.now)
 	proof, seats := r.epoch.DrawSeats(r.buildCommitteeDraw(p.Period, step))
 	if seats.Count == 0 {
 		return
 	}
-	vote := &CommitteeVote{Priority: *choice.message, Step: step, IsAggregator: c.selectsAggregator(r, step, seats)}
+	vote := &CommitteeVote{Priority: *choice.message, Step: step, IsAggregator: mayAggregate && c.selectsAggregator(r, step, seats)}
 	vote.Validator, vote.Proof = r.epoch.self.ID, proof
 	vote.Signature = r.epoch.Sign(vote.Digest(c.network))
 	if c.timing.contention.IsContended() {

@@ -272,16 +272,19 @@ type delayedCopy struct {
 	action Action
 }
 
-// scheduleCopy delays the copy, because the transport would coalesce simultaneous ones.
-func (c *Core) scheduleCopy(action Action) {
+// scheduleCopies spaces the copies out, because the transport would coalesce simultaneous ones.
+func (c *Core) scheduleCopies(action Action) {
 	c.copies = append(c.copies, delayedCopy{c.now + copySpacing, action})
+	if c.timing.sendsThirdCopy() {
+		c.copies = append(c.copies, delayedCopy{c.now + 2*copySpacing, action})
+	}
 	c.scheduleTick(c.now + copySpacing)
 }
 
 func (c *Core) broadcastWithCopies(message Message) {
 	c.emit(Broadcast{message})
 	if c.timing.copiesVotes() {
-		c.scheduleCopy(Broadcast{message})
+		c.scheduleCopies(Broadcast{message})
 	}
 }
 
@@ -289,7 +292,7 @@ func (c *Core) broadcastWithCopies(message Message) {
 // copies shorten it more than any other hop.
 func (c *Core) sendToAggregators(epoch *epochState, vote Message, aggregators ...protocol.ValidatorID) {
 	if peers := slices.DeleteFunc(slices.Clone(aggregators), epoch.isSelf); len(peers) > 0 && c.timing.copiesVotes() {
-		c.scheduleCopy(Send{To: peers, Message: vote})
+		c.scheduleCopies(Send{To: peers, Message: vote})
 	}
 	c.send(epoch, vote, aggregators...)
 }

@@ -147,9 +147,9 @@ func (c *Core) propose(r *round, block *blockState) {
 	switch proposal := c.broadcastOwnBody(r); {
 	case !c.timing.isDelayLong():
 	case len(EncodeMessage(proposal)) <= maxCopiedProposalBytes:
-		c.scheduleCopy(Broadcast{proposal})
+		c.scheduleCopies(Broadcast{proposal})
 	default:
-		c.scheduleCopy(Broadcast{message})
+		c.scheduleCopies(Broadcast{message})
 	}
 }
 

@@ -205,3 +205,8 @@ func (t *timing) isSaturated() bool {
 
 // copiesVotes reports whether committee, prepare and commit votes are sent twice.
 func (t *timing) copiesVotes() bool { return t.isDelayLong() && !t.isQueueing() }
+
+// sendsThirdCopy reports whether a message that is sent twice is worth a third time: in short rounds, under jitter, with CPU time to spare.
+func (t *timing) sendsThirdCopy() bool {
+	return t.interval < shortIntervalLimit && t.overtakes.Len() >= minDelaySampleCount && t.copiesVotes() && !t.contention.IsContended()
+}
