@@ -52,6 +52,8 @@ One transaction in each round took 164 s for 100 messages with deadlines, and 92
 | **Pass over each payment above the balance, which fails in any order. Send the others together while all are covered, or else in one transaction** | Exact while the funds change only by this request. Equal amounts take two rounds. 5,000 uneven ones took 3 or 4 in 100 seeds, with a median of 4 |
 | Let payments with the same or distant deadlines share a transaction | Exact; also built |
 
+On a development network with 2 s rounds, three runs of each took 3.4 to 3.8 s and 3.6 to 4.0 s.
+
 The cost is a second way into this bug: funds that arrive during the last round go to whichever of its transactions comes first.
 
 A named predecessor would end both ways, but needs more than a field. If a transaction that precedes its predecessor is only skipped, the order of the second attempt above breaks most chains, and each break costs a round and a new broadcast.

@@ -19,3 +19,27 @@ A connector keeps no state that another one needs. A reservation has two steps b
 | How a message asks to be queued | The parameter `queue_until` | `SttlmPrty` or a deadline alone would turn today's final `AM04` into a payment that settles hours later |
 | The answer to a queued message | `ACSP` at once | A wait for the ending holds each request for all of `wait_ms`, and `PDNG` does not say that the ledger has the payment |
 | A request's order in a queue | One transaction a round, until one of its payments has settled at once | The balance does not show whether an earlier payment holds the queue back |
+
+## Instant payments
+
+`BenchmarkInstantPayments` ran for 10 s on three cores of a 32-vCPU AMD EPYC host with a load average near 30. Four validators, four connectors and the load shared them, over loopback. Each figure is of one run.
+
+| The payee reads | Rate, round interval | p50 | p99 | CPU time for a payment: payer, payee, a validator |
+| --- | --- | --- | --- | --- |
+| Pages, first version | 2,000/s, 250 ms | 1.57 s | 1.98 s | 441, 498, 183 µs |
+| Pages, first version | 1,000/s, 250 ms | 0.54 s | 1.12 s | 745, 506, 258 µs |
+| Pages | 2,000/s, 250 ms | 0.65, 0.77, 0.81 s | 1.14, 1.22, 1.34 s | 397 to 424, 389 to 437, 138 to 163 µs |
+| Pages | 1,000/s, 250 ms | 0.50 s | 0.85 s | 607, 413, 215 µs |
+| Pages | 2,000/s, 2 s | 3.94 s | 5.00 s | 471, 416, 103 µs |
+| One message a request, first version | 2,000/s, 250 ms | 7.8 s | 10.4 s | 494, 939, 216 µs |
+| The same | 1,000/s, 250 ms | 2.3 s | 2.9 s | 702, 1,016, 296 µs |
+| One message a request | 500/s, 250 ms | 0.50 s | 0.85 s | 904, 920, 402 µs |
+
+- **The limit** is two blocks: 1.5 rounds at the median and 2 at most, plus two certifications. At 2,000/s the three cores are about 90% busy, and the rest of the wait is for them.
+- **The audit log's syncs** were 13 to 15% of each connector. Their pause grows with the open payments, and was chosen for 2 s rounds, which keep eight times as many open. It is now 8 µs for each, instead of 1.
+- **One message a request** is a chain of round trips, so its rate is bounded by the caller's latency, and not by the connector. Pages have no such bound.
+- **What remains** is flat. The payee parses each message twice, for its delivery and to compare the answer's references, which is about an eighth of its time.
+
+## Idle polls
+
+Each caller of `/v1/incoming` held one of the firm's 64 streams at the validator, and 4 MiB of the budget. Now `sharedfeed` has one long poll, whose page serves every waiting caller, and a request is charged for a page once it has one.

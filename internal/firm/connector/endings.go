@@ -43,13 +43,15 @@ func (p *payer) followEnding(ctx context.Context, started *payment, selectStart 
 		followed.wakeWaiters()
 	}
 	finishAfterRead := func(read func(context.Context) (*finality.Outcome, error)) {
-		ctx, cancel := p.finder.NewReadContext(ctx, 1)
-		defer cancel()
-		if ended, err := read(ctx); err != nil {
-			finish(finality.NewFailure(client.CodeUnavailable, "read the ending: %v", err))
-		} else {
-			finish(*cmp.Or(ended, &started.outcome))
-		}
+		p.endingReads.Add(func() {
+			ctx, cancel := p.finder.NewReadContext(ctx, 1)
+			defer cancel()
+			if ended, err := read(ctx); err != nil {
+				finish(finality.NewFailure(client.CodeUnavailable, "read the ending: %v", err))
+			} else {
+				finish(*cmp.Or(ended, &started.outcome))
+			}
+		})
 	}
 	added := new(waiter)
 	added.respond.Store(new(func() {
@@ -57,10 +59,10 @@ func (p *payer) followEnding(ctx context.Context, started *payment, selectStart 
 		case !isOpen:
 			finish(started.outcome)
 		case start.IsQueued:
-			go finishAfterRead(func(ctx context.Context) (*finality.Outcome, error) { return p.finder.ReadEnding(ctx, start) })
+			finishAfterRead(func(ctx context.Context) (*finality.Outcome, error) { return p.finder.ReadEnding(ctx, start) })
 		default:
 			p.finder.Tracker.Watch(ctx, start, func(record *client.TransferRecord) {
-				go finishAfterRead(func(ctx context.Context) (*finality.Outcome, error) { return p.finder.ConvertEnding(ctx, record) })
+				finishAfterRead(func(ctx context.Context) (*finality.Outcome, error) { return p.finder.ConvertEnding(ctx, record) })
 			})
 		}
 	}))

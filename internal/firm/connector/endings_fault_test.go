@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -79,4 +81,28 @@ func TestRacingAnswersEndEachReservationOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestInstantPaymentPassesAValidatorThatIsCutOff(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInstantPayments(1)
+		config := f.buildClientConfig(1, 3)
+		config.URLs, config.HTTPClient = []string{"http://127.0.0.1:3", "http://127.0.0.1:1"}, &http.Client{Transport: portRouter{f}}
+		payer, payee := f.newConnector(0), f.newConnectorWith(config)
+		cursor := payee.requireResponse("/v1/iso20022/instant", "", http.StatusNoContent).Header().Get(HeaderNextCursor)
+		f.Isolate(3)
+		time.Sleep(30 * time.Second)
+		var payment sync.WaitGroup
+		defer payment.Wait()
+		payment.Go(func() { payer.sendRequest("/v1/iso20022", buildCreditTransfer(buildInstantTransaction(1, "1"))) })
+		payee.requireResponse("/v1/iso20022/instant?wait_ms=10000&cursor="+cursor, "", http.StatusOK)
+		payee.requireStatuses(buildStatusReport(buildStatus(1, "<TxSts>ACCP</TxSts>"+toPayer)), "ACSC")
+	})
+}
+
+// portRouter sends a request to the validator whose ID is its port.
+type portRouter struct{ *fixture }
+
+func (r portRouter) RoundTrip(request *http.Request) (*http.Response, error) {
+	return r.Endpoints[require.Value(strconv.Atoi(request.URL.Port()))].HTTPClient.Transport.RoundTrip(request)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -91,6 +92,7 @@ type payer struct {
 	openGroupCount atomic.Int64
 	barrier        readBarrier
 	roundInterval  roundIntervalCache
+	endingReads    pending.WorkQueue
 	// auditedStartCount counts the pending transfers whose endings the audit log awaits.
 	auditedStartCount atomic.Int64
 

@@ -105,21 +105,24 @@ func TestCycleOfQueuedPaymentsSettles(t *testing.T) {
 func TestLargeRequestJoinsTheQueueInItsOrder(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
-		sendBatch := func(prefix, expectedStatus string) (keys []string, duration time.Duration) {
+		sendBatch := func(prefix, amount, priority, expectedStatus string) (keys []string, duration time.Duration) {
 			var requests []string
 			for index := range 900 {
-				keys, requests = append(keys, fmt.Sprint(prefix, index)), append(requests, buildQueueable(fmt.Sprint(prefix, index), "1", "normal", time.Hour))
+				keys, requests = append(keys, fmt.Sprint(prefix, index)), append(requests, buildQueueable(fmt.Sprint(prefix, index), amount, priority, time.Hour))
 			}
 			startTime := time.Now()
 			payer.requireBatchOutcomes(strings.Repeat(expectedStatus+", ", len(keys)-1)+expectedStatus, requests...)
 			return keys, time.Since(startTime)
 		}
-		if _, duration := sendBatch("clear-", "settled"); duration > 3*2*time.Second {
+		if _, duration := sendBatch("clear-", "1", "normal", "settled"); duration > 3*2*time.Second {
 			f.Errorf("a funded request took %s, expected at most three rounds", duration)
 		}
 		payer.requireResponse("/v1/payments", buildQueueable("first", "2000000", "urgent", time.Hour), http.StatusOK)
-		keys, _ := sendBatch("held-", "queued")
+		keys, _ := sendBatch("held-", "1", "normal", "queued")
 		payer.requireQueue("", append([]string{"first"}, keys...)...)
+		if _, duration := sendBatch("low-", "2000000", "low", "queued"); duration > 2*2*time.Second {
+			f.Errorf("a request of low priority took %s, expected at most two rounds", duration)
+		}
 	})
 }
 

@@ -6,7 +6,7 @@ import "github.com/dovetail-clearing/dovetail/protocol"
 
 // Funds is what an account can pay.
 type Funds struct {
-	// Available is the largest payment that can settle. A larger one, unless queueable, is rejected wherever it is in the order.
+	// Available is the largest payment that can settle. A larger one is rejected, or queued, wherever it is in the order.
 	Available protocol.Amount
 	// Uncommitted is the part of Available that no payment outside the sequence can take first.
 	Uncommitted protocol.Amount
@@ -25,9 +25,8 @@ type Round struct {
 // PlanFundedRound returns the prefix in which each transfer is covered together with all others, or cannot be covered at all.
 func PlanFundedRound(sequence []*protocol.Transfer, funds Funds) Round {
 	count := walkSequence(sequence, funds, func(index int) bool {
-		// A queue keeps the order of positions.
 		transfer := sequence[index]
-		if transfer.Amount > funds.Uncommitted || transfer.Kind == protocol.TransferQueueable && !funds.IsQueueClear[transfer.Priority] {
+		if transfer.Amount > funds.Uncommitted || takesTurnInQueue(transfer) && !funds.IsQueueClear[transfer.Priority] {
 			return false
 		}
 		funds.Uncommitted -= transfer.Amount
@@ -47,6 +46,11 @@ func PlanOrderedRound(sequence []*protocol.Transfer, funds Funds, addToTransacti
 	return Round{Count: count, IsOrdered: isOrdered[:count]}
 }
 
+// takesTurnInQueue reports whether the position of transfer may decide its turn in a queue.
+func takesTurnInQueue(transfer *protocol.Transfer) bool {
+	return transfer.Kind == protocol.TransferQueueable && transfer.Priority != protocol.PriorityLow
+}
+
 // walkSequence calls isAccepted for each transfer that funds may cover, and returns the index of the first that cannot join the round.
 func walkSequence(sequence []*protocol.Transfer, funds Funds, isAccepted func(index int) bool) int {
 	// Two returns of one original compete for its amount.
@@ -58,7 +62,7 @@ func walkSequence(sequence []*protocol.Transfer, funds Funds, isAccepted func(in
 			}
 			isReturned[*original] = true
 		}
-		if (transfer.Amount <= funds.Available || transfer.Kind == protocol.TransferQueueable) && !isAccepted(index) {
+		if (transfer.Amount <= funds.Available || takesTurnInQueue(transfer)) && !isAccepted(index) {
 			return index
 		}
 	}

@@ -56,6 +56,7 @@ type Tracker struct {
 	firm         protocol.FirmID
 	lifetime     context.Context
 	reads, scans *semaphore.Weighted
+	checks       WorkQueue
 	startOnce    sync.Once
 
 	mutex    sync.Mutex
@@ -176,7 +177,7 @@ func (t *Tracker) Watch(ctx context.Context, start Start, onEnding func(*client.
 	added := &watcher{onEnding: onEnding}
 	added.detach = context.AfterFunc(ctx, func() { t.removeWatcher(start.Key, added) })
 	if t.watchers[start.Key] = append(t.watchers[start.Key], added); !t.window.covers(start.Position) {
-		go t.checkEarlierEnding(ctx, start.Key)
+		t.checks.Add(func() { t.checkEarlierEnding(ctx, start.Key) })
 	}
 }
 
@@ -190,16 +191,21 @@ func (t *Tracker) removeWatcher(key protocol.TransferKey, removed *watcher) {
 
 // checkEarlierEnding finds an ending that precedes the window. The client reads no lower height than the feed has shown.
 func (t *Tracker) checkEarlierEnding(ctx context.Context, key protocol.TransferKey) {
-	for ; ctx.Err() == nil && t.lifetime.Err() == nil; sleep(ctx, retryDelay) {
-		if t.waitUntilOpen(ctx) != nil {
-			continue
-		}
-		if ending, err := t.fetchEnding(ctx, key); err == nil {
-			if ending != nil {
-				t.notifyWatchers(ending)
-			}
-			return
-		}
+	if ctx.Err() != nil || t.lifetime.Err() != nil {
+		return
+	}
+	readContext, cancel := context.WithTimeout(t.lifetime, feedWait)
+	defer cancel()
+	var ending *client.TransferRecord
+	err := t.waitUntilOpen(readContext)
+	if err == nil {
+		ending, err = t.fetchEnding(readContext, key)
+	}
+	if err != nil {
+		sleep(t.lifetime, retryDelay)
+		t.checks.Add(func() { t.checkEarlierEnding(ctx, key) })
+	} else if ending != nil {
+		t.notifyWatchers(ending)
 	}
 }
 
