@@ -225,7 +225,7 @@ func BenchmarkLimitedMemory(b *testing.B) {
 		}
 	}
 	stopLoad()
-	b.ReportMetric((readProcessCounter(process, "io", "read_bytes")-readBytesBefore)/loadDuration.Seconds()/syncLoadPerSecond, "disk-read-B/transfer")
+	b.ReportMetric((readProcessCounter(process, "io", "read_bytes")-readBytesBefore)/loadDuration.Seconds()/float64(*syncLoadPerSecond), "disk-read-B/transfer")
 	b.ReportMetric(readProcessCounter(process, "status", "VmHWM")/1024, "peak-RSS-MiB")
 	b.ReportMetric(float64(peakBytes>>20), "peak-with-cache-MiB")
 }

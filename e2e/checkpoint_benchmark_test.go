@@ -25,11 +25,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-var historyDirectory = flag.String("history-directory", "", "keeps the generated history for later runs with the same flags")
+var (
+	historyDirectory  = flag.String("history-directory", "", "keeps the generated history for later runs with the same flags")
+	syncLoadPerSecond = flag.Int("history-load", 4000, "transfers a second on a generated history")
+)
 
 const (
 	syncLinkBytesPerSecond = 125_000_000
-	syncLoadPerSecond      = 4000
 	syncLoadReferenceBytes = 342 // gives a transaction of 500 bytes
 	syncPhaseDuration      = 20 * time.Second
 	syncStepTimeout        = 10 * time.Minute
@@ -57,8 +59,8 @@ func newSyncBenchmark(b *testing.B) *syncBenchmark {
 	}
 	s.secrets = generateHistoryNetwork(addresses, protocol.GetLatestVersion())
 	if isNew {
-		generateHistory(b, s.secrets, s.getPath(0, "data"), *historyEpochs**historyEpochRounds, *historyTransfers)
 		require.NoError(b, errors.Join(s.secrets.WriteGenesis(genesisPath), s.secrets.WriteKeyDirectory(s.getPath(0, "keys"), 0), s.secrets.WriteKeyDirectory(s.getPath(1, "keys"), 1)))
+		generateHistory(b, s.secrets, s.getPath(0, "data"), *historyEpochs**historyEpochRounds, *historyTransfers)
 	}
 	for id := range 2 {
 		s.urls[id] = "http://" + addresses[2+id]
@@ -116,7 +118,7 @@ func (s *syncBenchmark) startLoad(name string) (stop func()) {
 		source := rand.NewChaCha8([32]byte(protocol.Network{}.Digest("seed", []byte(time.Now().String()))))
 		for due := time.Now(); ctx.Err() == nil; due = due.Add(time.Second / ticksPerSecond) {
 			time.Sleep(time.Until(due))
-			for range syncLoadPerSecond / ticksPerSecond {
+			for range *syncLoadPerSecond / ticksPerSecond {
 				transfer := newRandomTransfer(source, 0)
 				transfer.Reference = make([]byte, syncLoadReferenceBytes)
 				senders.Go(func() {

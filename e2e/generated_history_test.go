@@ -23,6 +23,7 @@ var (
 	historyAccounts    = flag.Int("history-accounts", 1_000_000, "accounts in a generated history")
 	historyEpochs      = flag.Int("history-epochs", 900, "epochs in a generated history")
 	historyEpochRounds = flag.Int("history-epoch-rounds", 4, "rounds in each epoch of a generated history")
+	historyInterval    = flag.Duration("history-round-interval", protocol.DefaultRoundInterval, "round interval of a generated history")
 )
 
 const (
@@ -34,6 +35,7 @@ const (
 func generateHistoryNetwork(addresses []string, version protocol.Version) *devnet.Network {
 	spec := devnet.NewSpec(2)
 	spec.Seed, spec.ProtocolVersion, spec.Parameters.EpochRounds = 1, version, uint32(*historyEpochRounds)
+	spec.Parameters.RoundIntervalMillis = uint32(historyInterval.Milliseconds())
 	for index, stake := range []uint64{9000, 1000} {
 		spec.Validators[index].Stake, spec.Validators[index].Address = stake, addresses[index]
 		spec.Accounts[index].Count = uint32(*historyAccounts / 2)
@@ -52,14 +54,19 @@ func newRandomTransfer(source *rand.ChaCha8, payer protocol.FirmID) protocol.Tra
 	return transfer
 }
 
-// generateBatch signs its transactions, because a validator that gets a block through consensus verifies them.
-func generateBatch(secrets *devnet.Network, network protocol.Network, source *rand.ChaCha8, transferCount int) *protocol.Batch {
+// generateBatch signs its transactions, because a validator that gets a block through consensus verifies them. firstIndex counts the
+// earlier transfers. The accounts follow a permutation, so that -history-accounts/2 transfers change every account.
+func generateBatch(secrets *devnet.Network, network protocol.Network, source *rand.ChaCha8, firstIndex, transferCount int) *protocol.Batch {
 	var encoded [][]byte
 	for ; transferCount > 0; transferCount -= historyTransactionTransfers {
 		firm := protocol.FirmID(len(encoded) % 2)
 		transaction := protocol.Transaction{Firm: firm, Expiry: math.MaxInt64}
 		for range min(transferCount, historyTransactionTransfers) {
-			transaction.Transfers = append(transaction.Transfers, newRandomTransfer(source, firm))
+			const primeStride = 2654435761
+			transfer, number := newRandomTransfer(source, firm), uint64(firstIndex)*primeStride%uint64(*historyAccounts/2)
+			transfer.Debit, transfer.Credit = protocol.NewAccountID(firm, number), protocol.NewAccountID(1-firm, number)
+			transaction.Transfers = append(transaction.Transfers, transfer)
+			firstIndex++
 		}
 		if err := transaction.Sign(network, secrets.Firms[firm].Payment); err != nil {
 			panic(err)
@@ -114,8 +121,8 @@ func generateHistory(t testing.TB, secrets *devnet.Network, path string, blockCo
 		defer close(manifests)
 		for index := range blockCount {
 			var manifest protocol.Manifest
-			for count := (index+1)*transferCount/blockCount - index*transferCount/blockCount; count > 0; count -= historyBatchTransfers {
-				batch := generateBatch(secrets, store.Network(), source, min(count, historyBatchTransfers))
+			for first, end := index*transferCount/blockCount, (index+1)*transferCount/blockCount; first < end; first += historyBatchTransfers {
+				batch := generateBatch(secrets, store.Network(), source, first, min(end-first, historyBatchTransfers))
 				if store.AddBatch(batch) != nil {
 					return
 				}

@@ -29,6 +29,10 @@ func (f osFile) Sync() error {
 	return nil
 }
 
+func (f osFile) StartRead(offset, length int64) {
+	_ = f.control(func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, unix.FADV_WILLNEED) })
+}
+
 // StartWriteback does not wait, so it leaves any I/O error for Sync to report.
 func (f osFile) StartWriteback(offset, length int64) {
 	_ = f.control(func(descriptor int) error {

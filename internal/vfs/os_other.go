@@ -4,6 +4,8 @@ package vfs
 
 // Only Linux has system calls for these hints.
 
+func (osFile) StartRead(_, _ int64) {}
+
 func (osFile) StartWriteback(_, _ int64) {}
 
 func (osFile) Discard(_, _ int64) {}

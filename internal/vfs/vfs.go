@@ -47,6 +47,8 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Sync() error
+	// StartRead is a hint that the range is read soon. It does not wait for the disk.
+	StartRead(offset, length int64)
 	// StartWriteback is a hint that shortens a later Sync. It makes nothing durable.
 	StartWriteback(offset, length int64)
 	// Discard is a hint that the range is never read again, so its disk space can be released.

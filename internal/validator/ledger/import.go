@@ -81,7 +81,8 @@ type importer struct {
 	scanStart         store.Address
 	nextSnapshotEpoch uint64
 	// hasUnlistedRuns means that the index was flushed since the last restart point.
-	hasUnlistedRuns bool
+	hasUnlistedRuns     bool
+	hasImportedBalances bool
 	// summaryHeight is that of the last block without rows.
 	summaryHeight   uint64
 	indexedKeyCount uint64
@@ -96,7 +97,20 @@ func (l *Ledger) importCheckpoints(options Options, scanStart store.Address, pro
 	if err == nil && options.importRemote != nil {
 		err = options.importRemote(l.checkpoints, m)
 	}
+	if err == nil && m.hasImportedBalances {
+		err = m.mergeBalances()
+	}
 	return l.checkCheckpointError(err)
+}
+
+// mergeBalances finishes the merges that a state has made due, which Close would abandon. Until then each lookup reads most of its runs.
+func (m *importer) mergeBalances() error {
+	m.indexWriter.waitForWrite()
+	if err := m.index.MergeBalances(m.background); err != nil {
+		return err
+	}
+	m.startRestartPoint(m.scanStart)
+	return m.Err()
 }
 
 func (m *importer) StartImport(checkpointHeight uint64) {
@@ -213,7 +227,7 @@ func (m *importer) startTableWrite(write func() error) {
 
 func (m *importer) startBalanceWrite() {
 	balances := m.balances
-	m.balances = nil
+	m.balances, m.hasImportedBalances = nil, true
 	m.startTableWrite(func() error { return m.index.AddBalances(balances) })
 }
 

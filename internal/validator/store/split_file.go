@@ -107,6 +107,8 @@ func (s *splitFile) Discard(offset, length int64) {
 // Size is not known, because the parts are not listed.
 func (s *splitFile) Size() (int64, error) { return 0, errors.ErrUnsupported }
 
+func (s *splitFile) StartRead(_, _ int64) {}
+
 func (s *splitFile) StartWriteback(_, _ int64) {}
 
 func (s *splitFile) Sync() error {

@@ -51,5 +51,10 @@ func (t *Table) Read(first uint64, rows []byte) error {
 	return nil
 }
 
+// StartRead is a hint that rowCount rows from index first on are read soon.
+func (t *Table) StartRead(first, rowCount uint64) {
+	t.File.StartRead(t.Offset+int64(first)*int64(t.RowBytes), int64(rowCount)*int64(t.RowBytes))
+}
+
 // DiscardRows releases the disk space of the rows before end. Unless the file is a SplitFile, it must have those rows.
 func (t *Table) DiscardRows(end uint64) { t.File.Discard(t.Offset, int64(end)*int64(t.RowBytes)) }

@@ -81,6 +81,8 @@ func (f *file) markSectorsLost() {
 
 func (f *file) StartWriteback(_, _ int64) {}
 
+func (f *file) StartRead(_, _ int64) {}
+
 // Discard zeroes the range, so that a test notices a later read.
 func (f *file) Discard(offset, length int64) {
 	_ = f.applyChange("discard", func() { clear(f.node.data[offset : offset+length]) })

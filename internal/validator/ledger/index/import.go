@@ -7,3 +7,6 @@ func (x *Index) IndexKeys(ctx context.Context, endRow uint64) error {
 	defer x.requestMerges()
 	return x.checkError(x.ids.Extend(ctx, endRow))
 }
+
+// MergeBalances returns once no merge of balance runs is due.
+func (x *Index) MergeBalances(ctx context.Context) error { return x.checkError(x.balances.Merge(ctx)) }

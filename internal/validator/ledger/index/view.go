@@ -72,22 +72,15 @@ func (v *View) fillBalances(accounts []protocol.AccountID, hashes []uint64, bala
 		}
 	})
 	v.index.balanceCache.fillBalances(hashes, balances)
-	missingHashes := make([]uint64, 0, len(hashes))
+	missingHashes, missingIndexes := make([]uint64, 0, len(hashes)), make([]int32, 0, len(hashes))
 	for index, hash := range hashes {
 		if !balances[index].Exists {
-			missingHashes = append(missingHashes, hash)
+			missingHashes, missingIndexes = append(missingHashes, hash), append(missingIndexes, int32(index))
 		}
 	}
-	v.index.balances.WarmFilters(missingHashes)
-	for index, hash := range hashes {
-		if !balances[index].Exists {
-			var err error
-			if balances[index], err = v.index.findStoredBalance(hash); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return v.index.checkError(v.index.balances.FindNewest(missingHashes, func(index int, value uint64) {
+		balances[missingIndexes[index]] = execution.StoredBalance{Amount: protocol.Amount(value), Exists: true}
+	}))
 }
 
 func (x *Index) findStoredBalance(hash uint64) (balance execution.StoredBalance, err error) {

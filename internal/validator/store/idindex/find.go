@@ -3,22 +3,13 @@ package idindex
 import (
 	"math"
 	"sync"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // NoRow is the result of a lookup of an absent key.
 const NoRow = math.MaxUint64
-
-// Once readsPerStep reads take slowStepTime, which the page cache does not, a lookup has up to maxParallelReads in flight.
-const (
-	readsPerStep     = 4
-	slowStepTime     = 50 * time.Microsecond
-	maxParallelReads = 32
-)
 
 // probe is a read of one run for one key.
 type probe struct {
@@ -41,22 +32,17 @@ func (x *Index) FindRows(keys []protocol.TransferKey, hashes, rows []uint64) err
 
 func (x *Index) findInView(current *view, keys []protocol.TransferKey, hashes, rows []uint64) error {
 	probes, err := x.listProbes(current, keys, hashes, rows)
-	for isSlow := false; len(probes) > 0 && !isSlow && err == nil; {
-		step, startTime := probes[:min(len(probes), readsPerStep)], time.Now()
-		err = x.runProbes(step, keys, hashes, rows)
-		probes, isSlow = probes[len(step):], time.Since(startTime) >= slowStepTime
-	}
-	if len(probes) == 0 || err != nil {
+	if len(probes) == 0 {
 		return err
 	}
-	workerCount := min(maxParallelReads, (len(probes)+readsPerStep-1)/readsPerStep)
-	var workers errgroup.Group
-	for worker := range workerCount {
-		workers.Go(func() error {
-			return x.runProbes(probes[worker*len(probes)/workerCount:(worker+1)*len(probes)/workerCount], keys, hashes, rows)
-		})
-	}
-	return workers.Wait()
+	window := windowPool.Get().(*lookupWindow)
+	defer windowPool.Put(window)
+	return store.RunReads(len(probes), func(index int) {
+		probes[index].source.startLookup(hashes[probes[index].keyIndex] >> (64 - hashBits))
+	}, func(index int) error {
+		keyIndex := probes[index].keyIndex
+		return x.searchRun(probes[index].source, keys[keyIndex], hashes[keyIndex], &rows[keyIndex], window)
+	})
 }
 
 func (x *Index) listProbes(current *view, keys []protocol.TransferKey, hashes, rows []uint64) (probes []probe, err error) {
@@ -87,25 +73,17 @@ func (x *Index) listProbes(current *view, keys []protocol.TransferKey, hashes, r
 	return probes, nil
 }
 
-// runProbes compares each match with the key table, because different keys can have one hash. A key has one row, so
-// only one probe writes its result.
-func (x *Index) runProbes(probes []probe, keys []protocol.TransferKey, hashes, rows []uint64) error {
-	window := windowPool.Get().(*lookupWindow)
-	defer windowPool.Put(window)
-	for _, next := range probes {
-		matches, err := next.source.appendMatches(nil, hashes[next.keyIndex]>>(64-hashBits), window)
+// searchRun sets row if source has key. It compares each match with the key table, because different keys can have one hash.
+func (x *Index) searchRun(source *run, key protocol.TransferKey, hash uint64, row *uint64, window *lookupWindow) error {
+	matches, err := source.appendMatches(nil, hash>>(64-hashBits), window)
+	for _, match := range matches {
+		stored, err := x.keys.Read(match.row, match.row+1)
 		if err != nil {
 			return err
 		}
-		for _, match := range matches {
-			stored, err := x.keys.Read(match.row, match.row+1)
-			if err != nil {
-				return err
-			}
-			if stored[0] == keys[next.keyIndex] {
-				rows[next.keyIndex] = match.row
-			}
+		if stored[0] == key {
+			*row = match.row
 		}
 	}
-	return nil
+	return err
 }

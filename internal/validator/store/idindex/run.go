@@ -99,6 +99,11 @@ func (r *run) appendPageRecords(records []record, page []byte, minHash, maxHash 
 
 type lookupWindow [lookupWindowPages*pageBytes + paddingBytes]byte
 
+// startLookup starts the first read of appendMatches.
+func (r *run) startLookup(hash uint64) {
+	r.pages.StartRead(scaleHash(hash, r.HomePageCount), lookupWindowPages)
+}
+
 // appendMatches appends the records that have hash.
 func (r *run) appendMatches(matches []record, hash uint64, window *lookupWindow) ([]record, error) {
 	for first := scaleHash(hash, r.HomePageCount); first < r.PageCount; first += lookupWindowPages {

@@ -23,18 +23,19 @@ type Options struct {
 	FanIn int    // the number of runs of one level that a merge combines
 	// KeepsNewest makes it a map: each Add has distinct keys, and a merge keeps only a key's newest value.
 	KeepsNewest bool
-	// FilterMemoryBytes bounds the filters held in memory, those of the newest runs. A lookup reads one
-	// block of each other filter from its file. With 0, runs have no filter.
+	// FilterMemoryBytes bounds the filters held in memory, those of the newest runs. A lookup reads about one page of
+	// each other run, and a map merges those into one. With 0, runs have no filter.
 	FilterMemoryBytes int
 }
 
-// Index is safe for concurrent use, with at most one Merge at a time. Reads return store.ErrDamaged for
+// Index is safe for concurrent use. Reads return store.ErrDamaged for
 // a damaged file.
 type Index struct {
 	fileSystem vfs.FS
 	directory  string
 	options    Options
 
+	mergeMutex  sync.Mutex
 	filterMutex sync.Mutex // serializes changes to runs and to their resident filters
 
 	mutex    sync.RWMutex
@@ -133,14 +134,11 @@ func (x *Index) replaceRuns(inputs []*run, output *run) error {
 }
 
 // createRun writes up to maxRecordCount records to a new run, which replaces inputs.
-func (x *Index) createRun(ctx context.Context, inputs []*run, maxRecordCount uint64, next func() (Record, bool, error)) error {
+func (x *Index) createRun(ctx context.Context, inputs []*run, level uint8, maxRecordCount uint64, next func() (Record, bool, error)) error {
 	x.mutex.Lock()
 	x.lastID++
-	info := RunInfo{ID: x.lastID}
+	info := RunInfo{ID: x.lastID, Level: level}
 	x.mutex.Unlock()
-	if len(inputs) > 0 {
-		info.Level = inputs[0].Level + 1
-	}
 	if x.options.FilterMemoryBytes > 0 {
 		info.FilterBlockCount = maxRecordCount/keysPerFilterBlock + 1
 	}
@@ -164,30 +162,12 @@ func (x *Index) Add(records []Record) error {
 		return nil
 	}
 	records = SortRecords(records)
-	return x.createRun(context.Background(), nil, uint64(len(records)), func() (record Record, exists bool, _ error) {
+	return x.createRun(context.Background(), nil, 0, uint64(len(records)), func() (record Record, exists bool, _ error) {
 		if exists = len(records) > 0; exists {
 			record, records = records[0], records[1:]
 		}
 		return record, exists, nil
 	})
-}
-
-// Merge merges runs until no level has FanIn of them.
-func (x *Index) Merge(ctx context.Context) error {
-	for inputs := x.selectMergeInputs(); inputs != nil; inputs = x.selectMergeInputs() {
-		var recordCount uint64
-		for _, input := range inputs {
-			recordCount += input.RecordCount
-		}
-		records, err := newMerger(inputs, x.options.KeepsNewest)
-		if err != nil {
-			return err
-		}
-		if err := x.createRun(ctx, inputs, recordCount, records.readNext); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // VisitRecords calls visit for the records that a merge of all runs would keep, until that fails. It must not overlap a Merge.
@@ -222,19 +202,6 @@ func (x *Index) DropRunsBelow(value uint64) error {
 	return x.replaceRuns(runs, nil)
 }
 
-// selectMergeInputs returns the oldest runs of the lowest level that has FanIn of them, or nil.
-func (x *Index) selectMergeInputs() (inputs []*run) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	for first := 0; first+x.options.FanIn <= len(x.runs); first++ {
-		level := x.runs[first].Level
-		if (first == 0 || x.runs[first-1].Level != level) && x.runs[first+x.options.FanIn-1].Level == level {
-			inputs = x.runs[first : first+x.options.FanIn]
-		}
-	}
-	return inputs
-}
-
 // ListRuns returns the current runs. The caller stores them durably, and then calls removeObsolete to
 // delete the files that only earlier lists name.
 func (x *Index) ListRuns() (runs []RunInfo, removeObsolete func() error) {
@@ -251,79 +218,6 @@ func (x *Index) ListRuns() (runs []RunInfo, removeObsolete func() error) {
 		}
 		return err
 	}
-}
-
-// Find calls visit for the values of key, newest run first, until visit returns false.
-func (x *Index) Find(key uint64, visit func(value uint64) bool) error {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	buffers := acquireReader()
-	defer releaseReader(buffers)
-	for _, source := range slices.Backward(x.runs) {
-		if isStopped, err := buffers.visitValues(source, Record{Key: key}, visit); isStopped || err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// WarmFilters loads the resident filter blocks that Find will read for keys, so that their cache misses overlap.
-// The result only keeps the compiler from removing the loads.
-func (x *Index) WarmFilters(keys []uint64) (sum byte) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	for _, source := range x.runs {
-		if source.residentFilter == nil {
-			continue
-		}
-		for _, key := range keys {
-			sum += source.residentFilter[source.getFilterBlock(key)*filterBlockBytes]
-		}
-	}
-	return sum
-}
-
-// ListValues returns the lowest limit values of key from start to before end. It needs the values of
-// each Add to exceed all earlier ones.
-func (x *Index) ListValues(key, start, end uint64, limit int) (values []uint64, err error) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	buffers := acquireReader()
-	defer releaseReader(buffers)
-	for _, source := range x.runs {
-		if err == nil && len(values) < limit && start < end && source.MaxValue >= start && source.MinValue < end {
-			_, err = buffers.visitValues(source, Record{Key: key, Value: start}, func(value uint64) bool {
-				if value < end {
-					values = append(values, value)
-				}
-				return value < end && len(values) < limit
-			})
-		}
-	}
-	return values, err
-}
-
-// FindLastValue returns the highest value of key before end, under the condition of ListValues.
-func (x *Index) FindLastValue(key, end uint64) (value uint64, exists bool, err error) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	buffers := acquireReader()
-	defer releaseReader(buffers)
-	for _, source := range slices.Backward(x.runs) {
-		if source.MinValue >= end {
-			continue
-		}
-		count, err := buffers.findLowerBound(source, Record{Key: key, Value: end})
-		if err != nil {
-			return 0, false, err
-		}
-		if count > 0 {
-			if record, err := buffers.readRecord(source, count-1); err != nil || record.Key == key {
-				return record.Value, err == nil, err
-			}
-		}
-	}
-	return 0, false, nil
 }
 
 // Close closes the files. Later reads that need a file fail.

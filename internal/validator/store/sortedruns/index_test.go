@@ -127,7 +127,7 @@ func TestFilterRejectsMostAbsentKeysAndALargeRunSyncsInParts(t *testing.T) {
 	require.NoError(t, index.Add(records))
 	passCount := 0
 	for range 100_000 {
-		if passes, _ := new(reader).mayContain(index.runs[0], random.Uint64()); passes {
+		if index.runs[0].mayContain(random.Uint64()) {
 			passCount++
 		}
 	}

@@ -11,6 +11,10 @@ const (
 	recordsPerBucket = 128
 	// maxBucketCount bounds a run's table to 8 MiB.
 	maxBucketCount = 1 << 21
+	// An unknown bucket's start is estimated from a known one at most maxBucketDistance away, which errs by about 360 records.
+	maxBucketDistance = 1024
+	// errorDeviations standard deviations bound 99.7% of the errors.
+	errorDeviations = 3
 )
 
 // positionTable predicts the index of a key's record, so that a search usually reads one page. It divides the keys into equal
@@ -28,19 +32,28 @@ func newPositionTable(info *RunInfo) positionTable {
 }
 
 // locateKey returns the bucket of key, and the expected number of the bucket's records before it.
-func (t positionTable) locateKey(key, recordCount uint64) (bucket *atomic.Uint32, offset uint64) {
-	bucketIndex, fraction := bits.Mul64(key, uint64(len(t)))
+func (t positionTable) locateKey(key, recordCount uint64) (bucketIndex int, offset uint64) {
+	bucket, fraction := bits.Mul64(key, uint64(len(t)))
 	offset, _ = bits.Mul64(fraction, recordCount/uint64(len(t)))
-	return &t[bucketIndex], offset
+	return int(bucket), offset
 }
 
-func (t positionTable) predictIndex(key, recordCount uint64) (index uint64, isKnown bool) {
-	if t == nil {
-		return 0, false
+// predictIndex returns the expected number of records before key, and a likely bound of its error. It uses the nearest known bucket, so
+// a few thousand searches after a restart are enough. Without one, it assumes evenly spaced keys.
+func (t positionTable) predictIndex(key, recordCount uint64) (index, maxError uint64) {
+	if t != nil {
+		bucketIndex, offset := t.locateKey(key, recordCount)
+		for step := range 2*min(maxBucketDistance, len(t)) + 1 {
+			distance := (step + 1) / 2 * (step%2*2 - 1)
+			if known := bucketIndex + distance; known >= 0 && known < len(t) && t[known].Load() > 0 {
+				skippedCount := float64(distance) * float64(recordCount) / float64(len(t))
+				index = uint64(max(0, float64(uint64(t[known].Load())-1+offset)-skippedCount))
+				return index, uint64(errorDeviations * math.Sqrt(math.Abs(skippedCount)+recordsPerBucket/2))
+			}
+		}
 	}
-	bucket, offset := t.locateKey(key, recordCount)
-	start := uint64(bucket.Load())
-	return start - 1 + offset, start > 0
+	index, _ = bits.Mul64(key, recordCount)
+	return index, 0
 }
 
 // recordIndex notes that index records precede key, unless its bucket is known.
@@ -48,7 +61,7 @@ func (t positionTable) recordIndex(key, recordCount, index uint64) {
 	if t == nil {
 		return
 	}
-	if bucket, offset := t.locateKey(key, recordCount); bucket.Load() == 0 {
-		bucket.Store(uint32(index - min(offset, index) + 1))
+	if bucketIndex, offset := t.locateKey(key, recordCount); t[bucketIndex].Load() == 0 {
+		t[bucketIndex].Store(uint32(index - min(offset, index) + 1))
 	}
 }

@@ -39,7 +39,11 @@ func TestLookupReadsAboutOnePage(t *testing.T) {
 	const maxMeanReads = 1.25
 	afterWrite := countMeanReads(records[:1000])
 	index = reopenIndex(t, index)
-	countMeanReads(records[1000:10_000])
+	countMeanReads(records[1000:2000])
+	if earlyReads := countMeanReads(records[2000:2200]); earlyReads > 1.35 {
+		t.Errorf("a lookup takes %.2f reads soon after a restart, expected at most 1.35", earlyReads)
+	}
+	countMeanReads(records[2200:10_000])
 	afterRestart := countMeanReads(records[10_000:11_000])
 	if t.Logf("reads: %.2f after the write, %.2f after a restart", afterWrite, afterRestart); max(afterWrite, afterRestart) > maxMeanReads {
 		t.Errorf("a lookup takes %.2f reads, expected at most %.2f", max(afterWrite, afterRestart), maxMeanReads)

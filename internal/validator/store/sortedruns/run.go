@@ -76,7 +76,7 @@ func advanceProbe(state uint64) (next uint64, bit uint32) {
 type run struct {
 	RunInfo
 	filter, pages  store.Table
-	residentFilter []byte // nil if the filter is read from the file
+	residentFilter []byte // nil beyond Options.FilterMemoryBytes
 	positions      positionTable
 }
 
@@ -90,10 +90,9 @@ func newRun(info RunInfo, file vfs.File, path string) *run {
 
 // reader holds the buffers of one query.
 type reader struct {
-	page        [pageBytes]byte
-	filterBlock [filterBlockBytes]byte
-	pageRun     *run
-	pageIndex   uint64
+	page      [pageBytes]byte
+	pageRun   *run
+	pageIndex uint64
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -105,23 +104,26 @@ func releaseReader(r *reader) {
 	readerPool.Put(r)
 }
 
-func (r *reader) mayContain(source *run, key uint64) (bool, error) {
-	if source.FilterBlockCount == 0 {
-		return true, nil
+// mayContain does not read a filter from the file, which would cost as much as the key's page.
+func (r *run) mayContain(key uint64) bool {
+	if r.residentFilter == nil {
+		return true
 	}
-	index, block := source.getFilterBlock(key), r.filterBlock[:]
-	if source.residentFilter != nil {
-		block = source.residentFilter[index*filterBlockBytes:]
-	} else if err := source.filter.Read(index, block); err != nil {
-		return false, err
-	}
+	block := r.residentFilter[r.getFilterBlock(key)*filterBlockBytes:]
 	for range filterProbeCount {
 		var bit uint32
 		if key, bit = advanceProbe(key); block[bit/8]&(1<<(bit%8)) == 0 {
-			return false, nil
+			return false
 		}
 	}
-	return true, nil
+	return true
+}
+
+// startSearch starts the read of the pages that most likely have key.
+func (r *run) startSearch(key uint64) {
+	index, maxError := r.positions.predictIndex(key, r.RecordCount)
+	first, last := (index-min(index, maxError))/recordsPerPage, (index+maxError)/recordsPerPage
+	r.pages.StartRead(first, last-first+1)
 }
 
 func (r *reader) loadPage(source *run, index uint64) error {
@@ -146,10 +148,10 @@ func (r *reader) readRecord(source *run, index uint64) (Record, error) {
 func (r *reader) findLowerBound(source *run, target Record) (uint64, error) {
 	low, high := uint64(0), source.countPages()
 	lowKey, highKey := uint64(0), uint64(math.MaxUint64)
-	predictedIndex, isPredicted := source.positions.predictIndex(target.Key, source.RecordCount)
+	predictedIndex, _ := source.positions.predictIndex(target.Key, source.RecordCount)
 	for step := 0; low < high; step++ {
 		index := low + (high-low)/2
-		if step == 0 && isPredicted {
+		if step == 0 {
 			index = min(high-1, predictedIndex/recordsPerPage)
 		} else if step < maxInterpolationSteps && lowKey < highKey {
 			index = min(high-1, low+uint64(float64(target.Key-lowKey)/float64(highKey-lowKey)*float64(high-low)))
@@ -177,9 +179,14 @@ func (r *reader) findLowerBound(source *run, target Record) (uint64, error) {
 
 // visitValues calls visit for the values of start.Key from start.Value on, until it returns false.
 func (r *reader) visitValues(source *run, start Record, visit func(uint64) bool) (isStopped bool, err error) {
-	if mayContain, err := r.mayContain(source, start.Key); !mayContain {
-		return false, err
+	if !source.mayContain(start.Key) {
+		return false, nil
 	}
+	return r.visitStoredValues(source, start, visit)
+}
+
+// visitStoredValues is visitValues without the filter.
+func (r *reader) visitStoredValues(source *run, start Record, visit func(uint64) bool) (isStopped bool, err error) {
 	index, err := r.findLowerBound(source, start)
 	if err == nil {
 		source.positions.recordIndex(start.Key, source.RecordCount, index)
