@@ -21,6 +21,10 @@ The aim is 1.5 µs for each transfer.
 - The gain of the padding is inside the noise. It stays because the kernel segments only packets of one length, and shards differ by their proofs.
 - A hold for any peer that had data in the last 10 ms would delay all but the first shard of every burst. So a peer must have had data in each of the last four intervals.
 
+**The rate control's pings** are not in that benchmark, whose rate is fixed. Above 6.9 MB/s, which the traffic between siblings exceeds by itself, the link was sampled without a break, and each ping and pong is a packet for another site.
+A link that is used below 60% of its measured rate, and showed no queue, is now sampled once a second. In `TestLinkFarBelowItsRateGetsFewPings`, the pings fell from 140 to 53 a second under 10 ms of jitter, and from 720 to 150 under 40 ms.
+The cost is up to a second more until such a validator notices a new queue.
+
 **What is left.** In a profile of the fifth row with `GOMAXPROCS` 4, the sending calls are 23%, AES-GCM 21%, Go's scheduler and context switches 14%, the receiving calls 8%, and the shaper's own code about 8%.
 AES-GCM alone is about 1 µs, because the standard library's does not use VAES and each sibling has its own key. One key for a site would let any member forge another's packets.
 Each packet for another site is its own message for the kernel, so only fewer of those can gain much more.

@@ -18,6 +18,8 @@ const (
 	// start at least sampleIntervalPerPing apart for each ping of a train, which a peer's control limit allows.
 	busyShare             = 0.6
 	sampleIntervalPerPing = 10 * time.Millisecond
+	// Below busyShare of the rate itself, and without a queue, they start calmSampleInterval apart.
+	calmSampleInterval = time.Second
 	// A pulse needs a backlog of minPulseBacklog. It sends basePulseTime of the rate, plus one and a half times the jitter,
 	// up to maxPulseTime, and less behind a queue.
 	minPulseBacklog             = 20 * time.Millisecond
@@ -185,7 +187,10 @@ func (c *RateControl) startSampleIfBusy(backlogBytes int, now instant) {
 		return
 	}
 	if !isPulseDue {
-		c.startSample(jitterPerPing, now)
+		isCalm := usedRate < busyShare*float64(pacer.bytesPerSecond) && c.previousQueueDelay < maxQueueDelay/2 && c.undrainedRate == 0
+		if !isCalm || now-c.previous.sentAt >= calmSampleInterval {
+			c.startSample(jitterPerPing, now)
+		}
 		return
 	}
 	c.startSample(pulseJitterPerPing, now)
