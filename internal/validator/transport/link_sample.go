@@ -17,6 +17,8 @@ const (
 	// A sample with a pulse uses pulseJitterPerPing instead. The rate keeps the highest of all pulses' results, so
 	// their error must be well inside the share of the link that it leaves free.
 	pulseJitterPerPing = 500 * time.Microsecond
+	// fillerPingCount of a peer's filler packets are pings.
+	fillerPingCount = 12
 	// A sample ends after minSampleSilence plus a quarter of the jitter without a pong, or at sampleTimeout.
 	minSampleSilence = 10 * time.Millisecond
 	sampleTimeout    = 2 * time.Second
@@ -40,6 +42,7 @@ type pingTrain struct {
 func (p pingTrain) getTimestamp() instant       { return p.sentAt - 4 }
 func (p pingTrain) getPaddedTimestamp() instant { return p.sentAt - 5 }
 func (p pingTrain) getLossTimestamp() instant   { return p.sentAt - 6 }
+func (p pingTrain) getFillerTimestamp() instant { return p.sentAt - 7 }
 
 // trainDelays are the one-way delays of a train's pings to one peer. They include the offset between the clocks.
 // The highest usually stands for the train: unlike the lowest, it does not depend on whether jitter reorders packets.
@@ -60,6 +63,8 @@ type samplePeer struct {
 	delays [2]trainDelays
 	// hasPaddedPong means that the padded ping of afterPulse arrived, so the pulse did not overflow a queue.
 	hasPaddedPong bool
+	// missingFillerPongs counts the pings among the filler that have no answer.
+	missingFillerPongs int
 }
 
 // linkSample measures the queue of the outbound link, from the one-way delays to a few peers.
@@ -114,7 +119,7 @@ func (c *RateControl) startSample(targetNoise time.Duration, now instant) {
 	s := &c.sample
 	c.drawSamplePeers()
 	for _, known := range s.peers {
-		known.delays, known.hasPaddedPong = [2]trainDelays{}, false
+		known.delays, known.hasPaddedPong, known.missingFillerPongs = [2]trainDelays{}, false, 0
 	}
 	if s.pingCount = min(maxTrainPings, maxTotalPings/max(len(s.peers), 1)); s.jitter > 0 {
 		s.pingCount = min(max(int(s.jitter/targetNoise), minTrainPings), s.pingCount)
@@ -125,15 +130,30 @@ func (c *RateControl) startSample(targetNoise time.Duration, now instant) {
 
 // sendFillerPulse sends about byteCount of padding to the sample's peers, and then the train afterPulse.
 func (c *RateControl) sendFillerPulse(byteCount int, now instant) {
-	s, sentBytes := &c.sample, 0
-	for _, known := range s.peers {
-		for range byteCount / MinPathMTU / len(s.peers) {
-			c.prober.SendPadding(known.id, reducedDatagram)
-			sentBytes += MinPathMTU
+	s := &c.sample
+	// The peers take turns, and the turns of the second half end with a ping. The train itself can pass an overflowed queue.
+	const turnCount = 2 * fillerPingCount
+	peerPackets := max(byteCount/MinPathMTU/len(s.peers), turnCount)
+	for turn := range turnCount {
+		for _, known := range s.peers {
+			for remaining := (peerPackets + turn) / turnCount; remaining > 0; remaining-- {
+				if turn < fillerPingCount || remaining > 1 {
+					c.prober.SendPadding(known.id, reducedDatagram)
+				} else {
+					c.prober.SendPing(known.id, s.trains[beforePulse].getFillerTimestamp(), reducedDatagram)
+					known.missingFillerPongs++
+				}
+			}
 		}
 	}
 	c.sendTrain(now)
-	s.trains[afterPulse].sentBytes += sentBytes
+	s.trains[afterPulse].sentBytes += len(s.peers) * peerPackets * MinPathMTU
+}
+
+// hasOverflowed reports that the pulse lost clearly more of its pings to known than the train before it.
+func (s *linkSample) hasOverflowed(known *samplePeer) bool {
+	beforeCount, fillerPongCount := known.delays[beforePulse].count, fillerPingCount-known.missingFillerPongs
+	return !known.hasPaddedPong || 2*known.delays[afterPulse].count < beforeCount || 3*fillerPongCount*s.pingCount < 2*fillerPingCount*beforeCount
 }
 
 func (c *RateControl) sendTrain(now instant) {
@@ -161,6 +181,9 @@ func (c *RateControl) RecordPong(id protocol.ValidatorID, timestamp, arrival, no
 	c.loss.recordPong(id, timestamp)
 	s := &c.sample
 	known := s.findPeer(id)
+	if known != nil && len(s.trains) > 0 && timestamp == s.trains[beforePulse].getFillerTimestamp() {
+		known.missingFillerPongs = max(known.missingFillerPongs-1, 0)
+	}
 	trainIndex := slices.IndexFunc(s.trains, func(train pingTrain) bool {
 		return timestamp == train.getTimestamp() || timestamp == train.getPaddedTimestamp()
 	})

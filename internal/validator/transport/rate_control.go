@@ -264,9 +264,7 @@ func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
 	sample, oldRate := &c.sample, c.pacer.bytesPerSecond
 	before, after := sample.trains[beforePulse], sample.trains[afterPulse]
-	intact := slices.DeleteFunc(slices.Clone(answered), func(known *samplePeer) bool {
-		return !known.hasPaddedPong || 2*known.delays[afterPulse].count < known.delays[beforePulse].count
-	})
+	intact := slices.DeleteFunc(slices.Clone(answered), sample.hasOverflowed)
 	rateBeforeRise, likelyRate := c.rateBeforeRise, 0.0
 	if c.rateBeforeRise = 0; 2*len(intact) <= len(answered) {
 		if c.hasSlowOverflow {

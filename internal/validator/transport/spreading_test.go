@@ -1,9 +1,48 @@
 package transport
 
 import (
+	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
+
+// fillerPath answers every ping, except fillerLossRate of those among the filler.
+type fillerPath struct {
+	control        *RateControl
+	random         *rand.Rand
+	fillerLossRate float64
+	answered       []lossPing
+}
+
+func (*fillerPath) GetSession(protocol.ValidatorID) any   { return true }
+func (*fillerPath) SendPadding(protocol.ValidatorID, int) {}
+func (*fillerPath) IsActive(instant) bool                 { return true }
+
+func (p *fillerPath) SendPing(id protocol.ValidatorID, timestamp instant, _ int) {
+	if timestamp != p.control.sample.trains[beforePulse].getFillerTimestamp() || p.random.Float64() >= p.fillerLossRate {
+		p.answered = append(p.answered, lossPing{id: id, timestamp: timestamp})
+	}
+}
+
+// A short queue can drain just before the train that follows the filler.
+func TestLossAmongTheFillerShowsAShortQueue(t *testing.T) {
+	const start = time.Minute
+	for lossRate, expected := range map[float64]bool{0: false, 0.1: false, 0.6: true} {
+		path := &fillerPath{random: rand.New(rand.NewPCG(1, 2)), fillerLossRate: lossRate}
+		path.control = new(NewRateControl(path, 0, path.random, slog.New(slog.DiscardHandler), 0))
+		path.control.SetPeers([]WeightedPeer{{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}})
+		path.control.advanceSampling(0, 0, start)
+		for _, ping := range path.answered {
+			path.control.RecordPong(ping.id, ping.timestamp, start+time.Millisecond, start+2*time.Millisecond)
+		}
+		if path.control.advanceSampling(0, 0, start+time.Second); path.control.hasShortQueue != expected {
+			t.Errorf("after a loss of %v, hasShortQueue is %t, expected %t", lossRate, !expected, expected)
+		}
+	}
+}
 
 func TestLateTimerCostsASpreadBacklogNoRate(t *testing.T) {
 	const backlogBytes, wakeInterval = 200_000, 20 * time.Millisecond
