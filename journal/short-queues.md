@@ -27,8 +27,15 @@ Each figure is the drain of one seed, in seconds, from seed 1. "Small" is the st
 
 ## Finding the short queue
 
-The filler pulse after a start finds it, or a later pulse, or the loss sample. On 400 Mbit/s with 5 ms, 3 of 32 real validators missed it at their start, and measured 38 to 42 MB/s: probably they were preempted, and sent no faster than the link.
-Twelve pings for each peer among the filler missed it 4 times, and were removed; the commit "Keep the length of the filler pulse" has them. Such a validator sends bursts until a backlog starts another pulse.
+The filler pulse after a start finds it, or a later pulse, or the loss sample. The padded pings behind the filler can pass a queue that it has overflowed, so each peer now gets twelve more among the filler's second half.
+
+| | Without those pings | With them |
+| --- | --- | --- |
+| The small study without a fault: p99 of 8 seeds | 3.6 to 6.5 s; 2 or 3 of 16 validators missed the queue | 3.5 to 3.7 s |
+| Real validators that missed it, of 32, on 400 Mbit/s | 3 | 4 |
+
+The second row made them look useless, and they were removed until the first showed the gain. Those real validators measured 28 to 42 MB/s: probably they were preempted, and sent no faster than the link.
+Such a validator sends bursts until a backlog starts another pulse.
 
 ## The other controllers
 
