@@ -4,6 +4,7 @@ package statetable
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -95,4 +96,19 @@ func (r *Row) Code(c *codec.Coder) {
 	codec.ShortBytes(c, &r.Value)
 }
 
-func compareRowKey(row Row, key Key) int { return row.Key.Compare(key) }
+// decodeValidKey returns the key of the row at the start of encoded, which Row.Code has accepted.
+func decodeValidKey(encoded []byte) Key {
+	return Key{
+		Kind: Kind(encoded[0]), Firm: protocol.FirmID(binary.BigEndian.Uint16(encoded[1:])), Counterparty: protocol.FirmID(binary.BigEndian.Uint16(encoded[3:])),
+		High: binary.BigEndian.Uint64(encoded[5:]), Low: binary.BigEndian.Uint64(encoded[13:]),
+	}
+}
+
+// decodeValidRow is decodeValidKey for the whole row, whose value aliases encoded.
+func decodeValidRow(encoded []byte) Row {
+	row := Row{Key: decodeValidKey(encoded)}
+	if length := int(encoded[keyBytes]); length > 0 {
+		row.Value = encoded[keyBytes+1:][:length:length]
+	}
+	return row
+}

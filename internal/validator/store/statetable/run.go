@@ -16,7 +16,7 @@ const (
 	pageBytes = 4096
 	// maxPageRowBytes excludes the level, the chained checksum, the row count and the page's own checksum.
 	maxPageRowBytes = pageBytes - 1 - 4 - 2 - store.ChecksumBytes
-	// cachedPageCount decoded pages take at most 56 MiB. They hold 100,000 queued payments.
+	// cachedPageCount pages take at most 18 MiB. They hold 100,000 queued payments.
 	cachedPageCount = 4096
 )
 
@@ -28,10 +28,25 @@ type page struct {
 	rows            []Row
 }
 
-func (p *page) Code(c *codec.Coder) {
-	codec.Uint8(c, &p.level)
-	codec.Uint32(c, &p.chainedChecksum)
-	codec.List(c, "rows", &p.rows, math.MaxUint16, (*Row).Code)
+func (p *page) Code(c *codec.Coder) { codePage(c, &p.level, &p.chainedChecksum, &p.rows, (*Row).Code) }
+
+func codePage[T any](c *codec.Coder, level *uint8, chainedChecksum *uint32, rows *[]T, codeRow func(*T, *codec.Coder)) {
+	codec.Uint8(c, level)
+	codec.Uint32(c, chainedChecksum)
+	codec.List(c, "rows", rows, math.MaxUint16, codeRow)
+}
+
+// storedPage is a page that has been read. Its rows stay encoded, so the garbage collector does not scan a cache of them.
+type storedPage struct {
+	level      uint8
+	data       []byte
+	rowOffsets []uint16
+}
+
+func (p *storedPage) getRow(offset uint16) Row { return decodeValidRow(p.data[offset:]) }
+
+func (p *storedPage) compareKey(offset uint16, key Key) int {
+	return decodeValidKey(p.data[offset:]).Compare(key)
 }
 
 // RunInfo describes a run file. The owner of the table stores it.
@@ -49,30 +64,35 @@ type run struct {
 	pages store.Table
 }
 
-func (r *run) readPage(number uint64) (*page, error) {
+func (r *run) readPage(number uint64) (*storedPage, error) {
 	data := make([]byte, pageBytes)
 	if err := r.pages.Read(number, data); err != nil {
 		return nil, err
 	}
-	decoded, decoder := new(page), codec.NewDecoder(data)
-	if decoded.Code(decoder); decoder.Err() != nil || len(decoded.rows) == 0 {
+	decoded, decoder := &storedPage{data: data}, codec.NewDecoder(data)
+	var row Row
+	codePage(decoder, &decoded.level, new(uint32), &decoded.rowOffsets, func(offset *uint16, c *codec.Coder) {
+		*offset = uint16(pageBytes - c.Remaining())
+		row.Code(c)
+	})
+	if decoder.Err() != nil || len(decoded.rowOffsets) == 0 {
 		return nil, fmt.Errorf("%w: page %d of %s has no valid rows", store.ErrDamaged, number, r.pages.Name)
 	}
 	return decoded, nil
 }
 
 // pageReader is run.readPage, or pageCache.readPage.
-type pageReader func(source *run, number uint64) (*page, error)
+type pageReader func(source *run, number uint64) (*storedPage, error)
 
 // pageCache is direct-mapped. It keeps the upper levels of the runs, and the leaves that every block reads, in memory.
 type pageCache [cachedPageCount]atomic.Pointer[cachedPage]
 
 type cachedPage struct {
 	runID, number uint64
-	*page
+	page          *storedPage
 }
 
-func (c *pageCache) readPage(source *run, number uint64) (*page, error) {
+func (c *pageCache) readPage(source *run, number uint64) (*storedPage, error) {
 	const runStride = 389 // a prime, so that the first pages of recent runs have different slots
 	slot := &c[(source.ID*runStride+number)%cachedPageCount]
 	if cached := slot.Load(); cached != nil && cached.runID == source.ID && cached.number == number {
@@ -85,23 +105,23 @@ func (c *pageCache) readPage(source *run, number uint64) (*page, error) {
 	return decoded, err
 }
 
-// findLeaf returns the number of the only leaf that can have key, and its rows from key on.
-func (r *run) findLeaf(readPage pageReader, key Key) (number uint64, rows []Row, _ error) {
+// findLeaf returns the number of the only leaf that can have key, that leaf, and the offsets of its rows from key on.
+func (r *run) findLeaf(readPage pageReader, key Key) (number uint64, _ *storedPage, offsets []uint16, _ error) {
 	for number = r.PageCount - 1; ; {
 		node, err := readPage(r, number)
 		if err != nil {
-			return 0, nil, err
+			return 0, nil, nil, err
 		}
-		index, exists := slices.BinarySearchFunc(node.rows, key, compareRowKey)
+		index, exists := slices.BinarySearchFunc(node.rowOffsets, key, node.compareKey)
 		if node.level == 0 {
-			return number, node.rows[index:], nil
+			return number, node, node.rowOffsets[index:], nil
 		}
 		if !exists {
 			index = max(index-1, 0)
 		}
-		child, length := binary.Uvarint(node.rows[index].Value)
+		child, length := binary.Uvarint(node.getRow(node.rowOffsets[index]).Value)
 		if length <= 0 || child >= number {
-			return 0, nil, fmt.Errorf("%w: page %d of %s has an invalid child", store.ErrDamaged, number, r.pages.Name)
+			return 0, nil, nil, fmt.Errorf("%w: page %d of %s has an invalid child", store.ErrDamaged, number, r.pages.Name)
 		}
 		number = child
 	}
@@ -109,21 +129,19 @@ func (r *run) findLeaf(readPage pageReader, key Key) (number uint64, rows []Row,
 
 // iterateRange returns the rows in keys, with tombstones.
 func (r *run) iterateRange(readPage pageReader, keys Range) Iterator {
-	number, rows, err := r.findLeaf(readPage, keys.Start)
+	number, node, offsets, err := r.findLeaf(readPage, keys.Start)
 	return func() (Row, bool, error) {
-		for len(rows) == 0 && err == nil && number+1 < r.PageCount {
-			var node *page
+		for len(offsets) == 0 && err == nil && number+1 < r.PageCount {
 			number++
-			node, err = readPage(r, number)
-			if err == nil && node.level == 0 {
-				rows = node.rows
+			if node, err = readPage(r, number); err == nil && node.level == 0 {
+				offsets = node.rowOffsets
 			}
 		}
-		if len(rows) == 0 || rows[0].Key.Compare(keys.End) >= 0 {
+		if len(offsets) == 0 || node.compareKey(offsets[0], keys.End) >= 0 {
 			return Row{}, false, err
 		}
-		row := rows[0]
-		rows = rows[1:]
+		row := node.getRow(offsets[0])
+		offsets = offsets[1:]
 		return row, true, nil
 	}
 }

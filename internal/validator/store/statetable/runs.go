@@ -213,12 +213,12 @@ func (t *Runs) FindValue(key Key) ([]byte, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, source := range slices.Backward(t.runs) {
-		_, rows, err := source.findLeaf(t.cache.readPage, key)
+		_, leaf, offsets, err := source.findLeaf(t.cache.readPage, key)
 		if err != nil {
 			return nil, err
 		}
-		if len(rows) > 0 && rows[0].Key == key {
-			return rows[0].Value, nil
+		if len(offsets) > 0 && leaf.compareKey(offsets[0], key) == 0 {
+			return leaf.getRow(offsets[0]).Value, nil
 		}
 	}
 	return nil, nil
