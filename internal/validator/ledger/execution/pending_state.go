@@ -3,6 +3,7 @@ package execution
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
@@ -241,12 +242,10 @@ func listPending(table StateTable, kind statetable.Kind, firm protocol.FirmID, s
 }
 
 func readListedTransfer(table StateTable, row statetable.Row) (*PendingTransfer, error) {
-	class := ClassReserved
 	if row.Key.Kind == stateReservation {
 		return decodePending(row)
-	} else if row.Key.Kind == stateQueueDeadline {
-		class = ClassQueued
 	}
+	class := PendingClass(slices.Index(deadlineKinds[:], row.Key.Kind))
 	var deadline deadlineValue
 	if err := decodeStateRow(row, &deadline); err != nil {
 		return nil, err
