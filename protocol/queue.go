@@ -12,6 +12,9 @@ import (
 const (
 	// MaxSettlements bounds the queued payments that one block examines, and so those that it settles. It is a part of MaxLedgerEntries.
 	MaxSettlements = 1 << 10
+	// MaxOrderedPayments bounds the normal payments of an account that keep their order. With more, they settle in any order, because
+	// a gridlock of deep ordered queues can need more than MaxSettlements payments to resolve. See journal/queues.md.
+	MaxOrderedPayments = 32
 	// MaxQueuedAmount bounds the amount of a queueable transfer, so that no sum of one block's settlements overflows.
 	MaxQueuedAmount Amount = 1 << 50
 )
@@ -21,9 +24,9 @@ type Priority uint8
 
 // Priorities. Values are signed and hashed, so they never change.
 const (
-	PriorityNormal Priority = iota // settles after the urgent payments, in order of position
+	PriorityNormal Priority = iota // settles after the urgent payments, in order of position up to MaxOrderedPayments
 	PriorityUrgent                 // settles first, in order of position
-	PriorityLow                    // settles after all others, in any order
+	PriorityLow                    // settles after the ordered payments, in any order
 )
 
 var priorityNames = []string{"urgent", "low"}

@@ -38,7 +38,7 @@ The status queued means that no money has moved yet; 'dovetail queue wait' shows
 	addCreationFlags(command, func(payment protocol.Transfer, deadline protocol.Time) protocol.Transfer {
 		return protocol.NewQueueable(payment, deadline, priority)
 	})
-	command.Flags().TextVar(&priority, "priority", priority, "`priority`: urgent and then normal payments settle in order, and then low ones in any order")
+	command.Flags().TextVar(&priority, "priority", priority, "`priority`: urgent payments settle first and in order, normal ones in order while at most 32 wait, and low ones in any order")
 	return command
 }
 

@@ -12,9 +12,10 @@ type balanceWriter struct {
 	pendingWriter
 	hasher Hasher
 	// height and timestamp are those of the block.
-	height         uint64
-	timestamp      protocol.Time
-	maxFirmPending uint32
+	height             uint64
+	timestamp          protocol.Time
+	maxFirmPending     uint32
+	maxOrderedPayments int
 	// signedEndings are the posts, voids and cancellations that have ended a pending transfer.
 	signedEndings []*entryPlan
 	balances      BalanceTable

@@ -23,10 +23,10 @@ type Executor struct {
 	parameters  protocol.Parameters
 	genesisSalt protocol.Hash
 	// These limits are consensus rules, which tests reduce.
-	firmPendingLimit uint32
-	releaseLimit     int
-	queueLimits      queueLimits
-	spareScratch     atomic.Pointer[scratch]
+	firmPendingLimit           uint32
+	releaseLimit, orderedLimit int
+	queueLimits                queueLimits
+	spareScratch               atomic.Pointer[scratch]
 }
 
 // NewExecutor returns an Executor for states whose tables use hasher.
@@ -34,6 +34,7 @@ func NewExecutor(network protocol.Network, genesis *protocol.Genesis, hasher Has
 	return &Executor{
 		Hasher: hasher, network: network, parameters: genesis.Parameters, genesisSalt: genesis.State.Salt,
 		firmPendingLimit: protocol.MaxFirmReservations, releaseLimit: protocol.MaxLedgerEntries - protocol.MaxSettlements, queueLimits: defaultQueueLimits,
+		orderedLimit: protocol.MaxOrderedPayments,
 	}
 }
 
@@ -76,7 +77,7 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
 	}
 	defer e.spareScratch.Store(x.scratch)
-	x.balanceWriter = &balanceWriter{hasher: e.Hasher, changes: x.changeBuffer, timestamp: timestamp, maxFirmPending: e.firmPendingLimit}
+	x.balanceWriter = &balanceWriter{hasher: e.Hasher, changes: x.changeBuffer, timestamp: timestamp, maxFirmPending: e.firmPendingLimit, maxOrderedPayments: e.orderedLimit}
 	x.movements.writer, x.stateRows.changes = x.balanceWriter, x.StateChanges
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err

@@ -9,3 +9,6 @@ func (e *Executor) SetPendingLimits(firmPendingLimit, releaseLimit int) {
 func (e *Executor) SetQueueLimits(listedCount, accountCount, paymentCount int) {
 	e.queueLimits = queueLimits{listedCounts: [...]int{listedCount, listedCount}, accountCount: accountCount, paymentCount: paymentCount}
 }
+
+// SetOrderedLimit replaces protocol.MaxOrderedPayments.
+func (e *Executor) SetOrderedLimit(limit int) { e.orderedLimit = limit }

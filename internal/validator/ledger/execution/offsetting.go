@@ -23,10 +23,9 @@ type offsetAccount struct {
 type candidate struct {
 	*PendingTransfer
 	payer, payee *offsetAccount
-	isSelected   bool
+	// isOrdered means that no candidate behind it in its queue settles without it.
+	isOrdered, isSelected bool
 }
-
-func (c *candidate) isOrdered() bool { return c.Queue.Priority != protocol.PriorityLow }
 
 func (c *candidate) setSelected(isSelected bool) {
 	amount := c.Amount
@@ -54,7 +53,7 @@ func selectCovered(candidates []*candidate) (selected []*PendingTransfer) {
 				c.setSelected(true)
 				selected = append(selected, c.PendingTransfer)
 			default:
-				if c.payer.shortfall = min(c.payer.shortfall, c.Amount-c.payer.funds); c.isOrdered() {
+				if c.payer.shortfall = min(c.payer.shortfall, c.Amount-c.payer.funds); c.isOrdered {
 					c.payer.blockedPass = pass
 				}
 			}
@@ -64,14 +63,14 @@ func selectCovered(candidates []*candidate) (selected []*PendingTransfer) {
 }
 
 // selectOffsetting is the algorithm of Bech and Soramäki (2001): it selects all candidates, and then removes one of the payer with the largest
-// deficit until none has one. Without candidates of low priority, that leaves the largest set that keeps the order of every queue.
+// deficit until none has one. Without unordered candidates, that leaves the largest set that keeps the order of every queue.
 func selectOffsetting(candidates []*candidate) (selected []*PendingTransfer) {
 	var payers []*offsetAccount
 	for _, c := range candidates {
 		if !c.payer.hasSelected() {
 			payers = append(payers, c.payer)
 		}
-		if c.setSelected(true); c.isOrdered() {
+		if c.setSelected(true); c.isOrdered {
 			c.payer.ordered = append(c.payer.ordered, c)
 		} else {
 			c.payer.unordered = append(c.payer.unordered, c)

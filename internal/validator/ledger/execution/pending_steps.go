@@ -131,10 +131,18 @@ func (w *balanceWriter) applyStart(plan *entryPlan) protocol.Result {
 	return result
 }
 
+// isOrdered reports whether the payments of an account with priority, of which there are length, precede those behind them.
+func (w *balanceWriter) isOrdered(priority protocol.Priority, length int) bool {
+	return priority == protocol.PriorityUrgent || priority == protocol.PriorityNormal && length <= w.maxOrderedPayments
+}
+
 // hasPrecedingPayment reports whether a queued payment must settle before the queueable transfer of step.
-func (w *pendingWriter) hasPrecedingPayment(step *pendingStep) bool {
+func (w *balanceWriter) hasPrecedingPayment(step *pendingStep) bool {
 	growth := w.queueGrowth[step.transfer.Debit]
-	isWaiting := func(priority protocol.Priority) bool { return int(step.queueLengths[priority])+growth[priority] > 0 }
+	isWaiting := func(priority protocol.Priority) bool {
+		length := int(step.queueLengths[priority]) + growth[priority]
+		return length > 0 && w.isOrdered(priority, length)
+	}
 	return isWaiting(protocol.PriorityUrgent) || step.transfer.Priority != protocol.PriorityUrgent && isWaiting(protocol.PriorityNormal)
 }
 

@@ -238,7 +238,10 @@ func (e *examination) addCandidate(payer *participant, payment *PendingTransfer)
 		payer.unread = payer.unread[1:]
 	}
 	if payee := e.obtainParticipant(payment.Credit); payee.canSettle && payment.Deadline >= e.Timestamp && e.hasCurrentSigner(payment) {
-		e.candidates = append(e.candidates, &candidate{PendingTransfer: payment, payer: &payer.offsetAccount, payee: &payee.offsetAccount})
+		e.candidates = append(e.candidates, &candidate{
+			PendingTransfer: payment, payer: &payer.offsetAccount, payee: &payee.offsetAccount,
+			isOrdered: e.isOrdered(payment.Queue.Priority, int(e.getList(payment).count)),
+		})
 		e.addPayer(payment.Credit)
 	}
 }

@@ -306,3 +306,14 @@ func TestOffsettingLeavesOutTheSmallestLowPaymentThatEndsTheDeficit(t *testing.T
 	f.requireBlock("queued queued queued back:settled large:settled",
 		f.buildQueueable("small", payer, thirdAccount, 1500, low), f.buildQueueable("large", payer, payee, 5000, low), f.buildQueueable("back", payee, payer, 5000, normal))
 }
+
+func TestOnlyUrgentPaymentsKeepTheirOrderInADeepQueue(t *testing.T) {
+	for priority, expected := range map[protocol.Priority]string{normal: "queued settled small:settled", urgent: "queued queued"} {
+		f := newQueueFixture(t)
+		for range protocol.MaxOrderedPayments - 1 {
+			f.requireBlock("queued", f.buildQueueable("", payer, payee, 5000, priority))
+		}
+		f.requireBlock("queued", f.buildQueueable("small", payer, payee, 1, priority))
+		f.requireBlock(expected, f.buildQueueable("", payer, payee, 5000, priority), f.buildQueueable("", payer, payee, 1, priority))
+	}
+}

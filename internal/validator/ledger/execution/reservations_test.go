@@ -29,6 +29,10 @@ func TestPendingTransfersFollowTheModel(t *testing.T) {
 		if m.HasSmallQueueLimits = seed%3 == 2; m.HasSmallQueueLimits {
 			f.executor.SetQueueLimits(2, 4, 7)
 		}
+		if seed%4 == 0 {
+			m.OrderedLimit = 1
+			f.executor.SetOrderedLimit(m.OrderedLimit)
+		}
 		for range 40 {
 			m.CommitRandomBlock(f.Random.IntN(1 << f.Random.IntN(8)))
 			m.RequireState(f, f.state)

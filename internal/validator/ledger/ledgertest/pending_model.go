@@ -21,6 +21,8 @@ type PendingModel struct {
 	*Builder
 	// FirmLimit and ReleaseLimit are the chain's protocol.MaxFirmReservations and its limit of a block's releases.
 	FirmLimit, ReleaseLimit int
+	// OrderedLimit is its protocol.MaxOrderedPayments.
+	OrderedLimit int
 	// HasSmallQueueLimits means that a block may examine only a part of the queues.
 	HasSmallQueueLimits bool
 	// OffsetCount counts the settlements that their payer could not have paid alone.
@@ -44,7 +46,7 @@ type PendingModel struct {
 // NewPendingModel needs a chain whose dollar accounts are unused. It commits the appointment of a settlement agent, and further keys.
 func NewPendingModel(b *Builder) *PendingModel {
 	m := &PendingModel{
-		Builder: b, FirmLimit: protocol.MaxFirmReservations, ReleaseLimit: protocol.MaxLedgerEntries - protocol.MaxSettlements,
+		Builder: b, OrderedLimit: protocol.MaxOrderedPayments, FirmLimit: protocol.MaxFirmReservations, ReleaseLimit: protocol.MaxLedgerEntries - protocol.MaxSettlements,
 		Endings: make(map[protocol.TransferKey]execution.Outcome), ResultCounts: make(map[protocol.Result]int),
 		balances: make(map[protocol.AccountID]protocol.Amount), creditLimits: make(map[protocol.AccountID]protocol.Amount),
 		isRevoked: make(map[protocol.PublicKey]bool), open: make(map[protocol.TransferKey]execution.PendingTransfer),

@@ -87,10 +87,26 @@ func (m *PendingModel) listQueue(account protocol.AccountID) []execution.Pending
 	return queue
 }
 
+// listOrdered returns the IDs of the queued payments that precede those behind them.
+func (m *PendingModel) listOrdered() map[protocol.TransferID]bool {
+	normalCounts, isOrdered := make(map[protocol.AccountID]int), make(map[protocol.TransferID]bool)
+	for _, open := range m.open {
+		if open.Queue != nil && open.Queue.Priority == protocol.PriorityNormal {
+			normalCounts[open.Debit]++
+		}
+	}
+	for _, open := range m.open {
+		isOrdered[open.ID] = open.Queue != nil &&
+			(open.Queue.Priority == protocol.PriorityUrgent || open.Queue.Priority == protocol.PriorityNormal && normalCounts[open.Debit] <= m.OrderedLimit)
+	}
+	return isOrdered
+}
+
 // mustWait reports whether a payment in the queue precedes queueable.
 func (m *PendingModel) mustWait(queueable *protocol.Transfer) bool {
+	isOrdered := m.listOrdered()
 	return slices.ContainsFunc(m.listQueue(queueable.Debit), func(queued execution.PendingTransfer) bool {
-		return queued.Queue.Priority != protocol.PriorityLow && getRank(queued.Queue.Priority) <= getRank(queueable.Priority)
+		return isOrdered[queued.ID] && getRank(queued.Queue.Priority) <= getRank(queueable.Priority)
 	})
 }
 
@@ -104,12 +120,13 @@ func (m *PendingModel) listCandidates(account protocol.AccountID) []execution.Pe
 // applySettlements checks the ledger's entries with which a block ends.
 func (m *PendingModel) applySettlements(outcomes []execution.Outcome) {
 	var payers []protocol.AccountID
+	isOrdered := m.listOrdered()
 	for _, outcome := range outcomes {
 		key := protocol.TransferKey{Firm: outcome.Key.Firm - protocol.MaxFirms, ID: outcome.Key.ID}
 		payment := m.open[key]
 		queue := m.listCandidates(payment.Debit)
 		index := slices.IndexFunc(queue, func(queued execution.PendingTransfer) bool { return queued.Position == payment.Position })
-		if outcome.Result != protocol.ResultSettled || index < 0 || index > 0 && queue[0].Queue.Priority != protocol.PriorityLow {
+		if outcome.Result != protocol.ResultSettled || index < 0 || index > 0 && isOrdered[queue[0].ID] {
 			m.T.Fatalf("the entry %+v ends %+v, whose index among the candidates of its queue is %d", outcome, payment, index)
 		}
 		if m.getFunds(payment.Debit) < payment.Amount {
@@ -125,18 +142,18 @@ func (m *PendingModel) applySettlements(outcomes []execution.Outcome) {
 		}
 	}
 	if !m.HasSmallQueueLimits {
-		m.requireGridlock(len(outcomes) > 0)
+		m.requireGridlock(isOrdered, len(outcomes) > 0)
 	}
 }
 
-// requireGridlock fails if a set of payments that keeps the order of each queue can settle. The next block may settle a payment of low
-// priority that this block's settlements have covered.
-func (m *PendingModel) requireGridlock(hasSettled bool) {
+// requireGridlock fails if a set of payments that keeps the order of each queue can settle. The next block may settle an unordered
+// payment that this block's settlements have covered.
+func (m *PendingModel) requireGridlock(isOrdered map[protocol.TransferID]bool, hasSettled bool) {
 	accounts, queues, funds := slices.Sorted(maps.Keys(m.balances)), make(map[protocol.AccountID][]execution.PendingTransfer), make(map[protocol.AccountID]protocol.Amount)
 	for _, account := range accounts {
 		funds[account] += m.getFunds(account)
 		for _, payment := range m.listCandidates(account) {
-			if payment.Queue.Priority != protocol.PriorityLow {
+			if isOrdered[payment.ID] {
 				queues[account], funds[account], funds[payment.Credit] = append(queues[account], payment), funds[account]-payment.Amount, funds[payment.Credit]+payment.Amount
 			} else if !hasSettled && len(queues[account]) == 0 && payment.Amount <= m.getFunds(account) {
 				m.T.Fatalf("the block with timestamp %d leaves %+v queued, although its account has the funds", m.timestamp, payment)
