@@ -58,19 +58,9 @@ A throwaway program drove a development network of four validators, with 250 ms 
 
 1. **The protocol version.** `Rules.AllowsReservations` is set in version 5. If that version is released first, move it to the next row. The index then needs no migration, but an earlier release would misread the new rows.
 2. **The TypeScript client and verifier, and the console.** They know no new kind or result. A post's payment has the ID of `Transfer.GetPaymentKey`, and the payer's reference is in the reservation.
-3. **Test vectors** for the four kinds and the ledger's salt, in `docs/test-vectors.json`.
-4. **The lab's workload and checker, and the promise check,** and so every test under faults: a halt across deadlines, and a post that races its deadline or a void on a network.
-5. **A metric** of open and overdue reservations.
-6. **Known weak points.**
+3. **The lab's workload and checker, and the promise check,** and so every test under faults: a halt across deadlines, and a post that races its deadline or a void on a network.
+4. **A metric** of open and overdue reservations.
+5. **Known weak points.**
    - A reservation costs 2 of an allowance, but the stages of an allowance are still one block of entries apart. A firm far over its burst can cross two stages in one block.
-   - A block's releases are bounded by count, but the tombstones that it passes are not: up to a payer's 1,048,576, once. A listing through the API is charged only for the rows that it returns.
+   - A listing passes tombstones until the full merge that it starts has ended ([queues.md](queues.md#wrong-guesses)).
    - Between scrubs, a wrong row of a reservation with a valid checksum is served. A block whose result depends on it differs from its header, which rebuilds the index.
-   - `transfer get` of a reservation does not show its ending; `reservation wait` does.
-
-## How queues fit
-
-- `queue_until` is a further kind on the same path, with a result `queued`. Its ending takes `GetEndingKey`, the pending feed and the deadline rows as they are; `deadlineValue` needs the kind of its row.
-- A queue is the rows (kind, firm, number and priority, position), with its front cursor in a row of the account. `Changes.SortKeys` lets a block list them between its own changes.
-- The accounts with a queue can join `reservedAmountCache`, so that a credit to any other reads nothing.
-- A settlement that the ledger writes needs two balances besides the fields of a release, and so a second row. It belongs after the batches, where `buildEntryTree` expects no entry yet.
-- Queued payments must not be in the payee's pending feed, and must store the key that signed them.
