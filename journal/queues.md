@@ -49,6 +49,7 @@ On three cores of a 32-vCPU AMD EPYC virtual machine whose load average was 25 t
 | A cache of 4,096 pages | 11 to 24 ms | 43 ms |
 | Also 1,024 payments of 256 accounts | 5 to 15 ms | 19 ms |
 | Also cached pages without pointers, which take 18 MiB instead of up to 56 | 5 to 13 ms | 16 ms |
+| The final rules, in a later run | 5 to 16 ms | 26 ms with 20,000 accounts, and 15 ms otherwise |
 
 **Plain transfers miss the target of 5% in the ledger alone.** `BenchmarkReservations/plain` with `-queued-payments 100000`, on 63,000 accounts, beside a run without any: 5.8 to 7.1 µs against 5.0 to 6.2 µs in eight pairs, or about 0.9 µs more.
 The profiles' difference is the garbage collector (5 points), the larger checkpoint states (3.6), the wake balances (1.3), and cache misses everywhere. Reading wake balances only for credits took that part from 0.51 to 0.40 s of a run;
