@@ -49,7 +49,7 @@ and the queue holds 250 KB. So packets are lost at any rate of batches. One simu
 The small burst was not kept. A late timer would then bound the rate, which the simulator does not model, so it must apply only behind such a queue. The pacer's pulses did not find this one,
 and its loss sample needs a sixth of the packets, where 2% were lost. Using the small burst only after an overflowed pulse therefore changed nothing. The calm delivery ratio, 0.95 against 0.98, does show it.
 
-## Open: validators on starved hosts
+## Validators on starved hosts
 
 On 250 hosts whose median steal time was 16%, the first block came 1.7 s after the heal, and the backlog left at about 6,700 transfers/s. But the p99 was 25 to 60 s even before the fault.
 Each of the eight slowest transfers had tried only one host, whose validators mostly answered `unavailable`: that client has nowhere else to go. The other answers were `pending` for 5 s each.
@@ -60,7 +60,7 @@ The run kept no gauges, so these causes come from reading the code:
 - Its forwards leave the window only once it has validated their batch, and its late blocks look overdue, which pauses it.
 - It takes no submission back from a failed batch while it is a block behind, and it stays ready until it is three behind.
 
-It should refuse once its own queue is seconds old while blocks arrive, and hand what it has accepted to the batcher without a window. Neither is built.
+[starved-validators.md](starved-validators.md) has the reproduction and the fix.
 
 With 120 real validators on three saturated cores, this build and the fourth release certified 9,264 and 9,213 of 9,935 transfers, and this one received 22% more bytes. With 110 on two cores they certified 3,873 and 6,371 of 8,983.
 Each is one run on a busy host. A smaller forward window, one batcher for all, and no forwards in rounds over 4 s each changed the certified count by 5% or less in the simulator.

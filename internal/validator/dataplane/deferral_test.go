@@ -54,6 +54,19 @@ func TestRetryOfAFirmWithABacklogWaitsForABatchOrForMaxDeferral(t *testing.T) {
 	}
 }
 
+func TestFirmBacklogIsStatedOnlyOnceClientsMayHaveRetried(t *testing.T) {
+	for wait, expected := range map[time.Duration]bool{maxQueueWait: false, 3 * maxQueueWait: true} {
+		c := newTestCore(8, 1)
+		for fingerprint := range uint64(4) {
+			c.handleSubmission(newTestTransaction(fingerprint+1, 0, maxBatchBytes))
+		}
+		c.now += wait
+		if c.startBuild(c.cutBatch()); !c.shares.hasBacklog(c.self) || c.shares.hasFirmBacklog(0) != expected {
+			t.Errorf("after a wait of %v, expected a backlog, and hasFirmBacklog to be %t", wait, expected)
+		}
+	}
+}
+
 func TestOwnerQueuesItsTransactionsBeforeThoseOfItsSibling(t *testing.T) {
 	const count = 2 * maxQueuedBytes / 64 / maxBatchBytes
 	c := newTestCore(8, 2)

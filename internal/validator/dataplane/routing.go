@@ -45,6 +45,13 @@ func (c *Core) queueSubmission(s *submission) {
 	}
 }
 
+// mayHaveCopies reports a transaction of this validator's firm that has waited for so long that its client may have retried it.
+// Behind a shorter backlog, the other validators mostly get what this one has refused.
+func (c *Core) mayHaveCopies(queued QueuedTransaction) bool {
+	s := c.submissions.find(queued.Fingerprint)
+	return s != nil && s.Firm == c.self.firm.id && c.now-s.acceptTime > 2*maxQueueWait
+}
+
 // deferCopy defers s once, and reports whether it did. During a halt or a backlog of its firm, s may be a client's retry
 // that its owner has too.
 func (c *Core) deferCopy(s *submission) bool {

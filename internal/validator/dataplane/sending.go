@@ -3,6 +3,7 @@ package dataplane
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
@@ -140,7 +141,7 @@ func (c *Core) cutBatch() (transactions []QueuedTransaction, byteCount int) {
 
 func (c *Core) startBuild(transactions []QueuedTransaction, byteCount int) {
 	report := Report{BaseDelay: c.capacity.getReport(), HasBacklog: c.queue.hasBacklog()}
-	report.HasFirmBacklog = report.HasBacklog && c.countFirmBytes(c.self.firm.id) > 0
+	report.HasFirmBacklog = report.HasBacklog && c.countFirmBytes(c.self.firm.id) > 0 && slices.ContainsFunc(transactions, c.mayHaveCopies)
 	// The sequence follows the clock, so that it overtakes any number that another process used with this key.
 	c.nextSequence = max(c.nextSequence+1, c.getClockSequence())
 	job := &BuildBatch{

@@ -1,0 +1,56 @@
+# A validator that is short of CPU time
+
+**Problem.** On 250 hosts with up to 66% steal time, `halt-2000` had a p99 of 59 s before its fault, and 81 validators never caught up. In `national-2000`, the largest firm's gateway lowered its own capacity
+to 0.36 MB/s while other validators estimated 15, and had 20 MB waiting for validation.
+
+**Reproduction.** The simulator's `StealShares` slow single hosts. With one host of twelve at 66%, its validators fell 9 blocks behind in a minute, and a trace showed why:
+
+1. They verified the signatures of batches that a quorum had certified. That is 42% of a validator's CPU time in the profile of `national-2000`.
+2. They refused new broadcasts behind their queue, and then fetched the same batches. Catch-up also downloaded the batches in that queue.
+3. They took their own queue for the network's, and their late blocks for a halt, so they stopped sending.
+
+## Rules
+
+A validator is **outpaced** once a quorum certifies a batch that has waited 0.4 s for its workers. That proves whose shortage it is, and needs no message.
+
+All figures are single simulated runs of 36 or 48 validators, at 4,000 transfers/s under 300 ms of jitter. Clients use only their gateway's host.
+
+| Change, each with those above it | Effect |
+| --- | --- |
+| No signature check for a certified batch; no refusal of broadcasts while outpaced; a round ends with its certificate; own batches before required ones (measured together) | At 66%: 6 blocks behind instead of 9, and a p99 of 12 s instead of unresolved transfers |
+| The workers pause while it is behind, and catch-up decodes the received batches; catch-up starts 2 s after a decision, and no longer also after 1 s | At 66%: a steady 2 blocks behind, nothing fetched, a p99 of 9.4 s. At 58%: no lag, and 5.5 s |
+| Its own wait lowers the capacity only as far as the quorum delay shows it too | Drain of a 15 s halt, with one host at 50%: 24.5 s instead of 28.8. With slower cores, where the quorum is the limit: 54 s instead of 49 |
+| Only loss starts the 8 s of slow growth; an outpaced validator ignores its own wait | Four drains: 41, 48, 37 and 34 s instead of 46, 50, 39 and 35. Before all these changes: 42, 48, 64 and 64; links bound the first two |
+| An outpaced validator that lags still sends what it has accepted | Drain 36 s instead of 44 |
+| Received batches stay while it lags | Two drains: 30 and 36 s instead of 36 and 35 |
+
+At 250 ms rounds and 12,000 transfers/s, half from one firm whose gateway has 50% steal time, the first three rows raised the goodput from 7,100 to 10,400/s.
+
+**Deferrals delayed transfers that were no copies.** Any backlog of a firm made the other validators defer its transfers by 3 s or more. But a queue admits only a second of its rate, so those had been refused,
+and nobody else had them. A firm's backlog is now stated once its transactions wait 2 s. The simulator showed little difference, and real processes did.
+
+| 12 real validators at 6,000 transfers/s, seven of them on one core; a shared host | p99, one figure for each run | 90% have applied a block after |
+| --- | --- | --- |
+| 78705e4 | 11.8 s | |
+| ff1213b | 11.7 s | 4.4 s |
+| The table above, and the cheaper signatures of the same day | 10.4, 14.4, 11.0, 10.6 s | 2.4 to 2.5 s |
+| And the later statement of a backlog, alternating with the last two of those | 8.7, 8.0 s | 2.1, 2.3 s |
+
+So ff1213b was no regression here. In the run with gauges, the starved validator had no queue for 14 s: its API refused requests, and its receiver was probably late.
+A validator whose delay is in its socket does not count as outpaced.
+
+## Tried, and not kept
+
+| Option | Result |
+| --- | --- |
+| Refusing clients from a third of the usual lag while outpaced | The same p99 with other validators to use, and 7.0 s instead of 6.3 without |
+| No availability answers from an outpaced validator | No gain in five scenarios |
+| Listing early only after eight answers in a row hold the batch; also twice the repair time under two thirds | The wait for batches stayed at 6 to 17% of the time; with both, 5 to 12%. No drain was shorter. The simulator does not reproduce the 40% of `halt-2000` |
+| A usual loss from three turns instead of nine, for a heal onto a lossier path | At 8% loss the drain took 25 s instead of 28, and 12 without that loss. But on shared links one seed of three took 38 s instead of 24 |
+| No stretched timeouts; no halving of the forward window | Each fails `TestWorkShrinksWhileTheCPUIsShort`: 1.48 bytes batched for each payload byte; blocks 7.7 s apart |
+| No deferral of other firms' transfers | 1.11 bytes batched instead of 1.03, a gap of 4.3 s instead of 2.8, and four times the dropped votes |
+
+## Open
+
+With 120 validators on a host that is 83% busy, the p99 is usual again 35 s after a restart of a tenth of the stake or a halt of 6 s. At 92% it is still 20 s then, after the halt.
+In the timeline of the restart, rounds follow each other at full CPU use throughout, and the data plane's queues hold under 150 KB.
