@@ -20,11 +20,14 @@ All figures are single simulated runs of 36 or 48 validators, at 4,000 transfers
 | No signature check for a certified batch; no refusal of broadcasts while outpaced; a round ends with its certificate; own batches before required ones (measured together) | At 66%: 6 blocks behind instead of 9, and a p99 of 12 s instead of unresolved transfers |
 | The workers pause while it is behind, and catch-up decodes the received batches; catch-up starts 2 s after a decision, and no longer also after 1 s | At 66%: a steady 2 blocks behind, nothing fetched, a p99 of 9.4 s. At 58%: no lag, and 5.5 s |
 | Its own wait lowers the capacity only as far as the quorum delay shows it too | Drain of a 15 s halt, with one host at 50%: 24.5 s instead of 28.8. With slower cores, where the quorum is the limit: 54 s instead of 49 |
-| Only loss starts the 8 s of slow growth; an outpaced validator ignores its own wait | Four drains: 41, 48, 37 and 34 s instead of 46, 50, 39 and 35. Before all these changes: 42, 48, 64 and 64; links bound the first two |
+| Only loss starts the 8 s of slow growth (narrowed below); an outpaced validator ignores its own wait | Four drains: 41, 48, 37 and 34 s instead of 46, 50, 39 and 35. Before all these changes: 42, 48, 64 and 64; links bound the first two |
 | An outpaced validator that lags still sends what it has accepted | Drain 36 s instead of 44 |
 | Received batches stay while it lags | Two drains: 30 and 36 s instead of 36 and 35 |
 
 At 250 ms rounds and 12,000 transfers/s, half from one firm whose gateway has 50% steal time, the first three rows raised the goodput from 7,100 to 10,400/s.
+
+With no slow growth after a wait for workers, a flood raised the other firms' p99 to 4.0 to 5.4 s on three seeds, against 3.5 to 4.4 before. So only a slow quorum alone starts none, which gives 4.2 to 4.4 s.
+The rest is the cost of the quorum delay, which shows a queue later than the own wait does. Without that rule, two drains took 36 and 54 s instead of 24 and 34, and the p99 at 250 ms rounds was 8.9 s instead of 2.2.
 
 **Deferrals delayed transfers that were no copies.** Any backlog of a firm made the other validators defer its transfers by 3 s or more. But a queue admits only a second of its rate, so those had been refused,
 and nobody else had them. A firm's backlog is now stated once its transactions wait 2 s. The simulator showed little difference, and real processes did.

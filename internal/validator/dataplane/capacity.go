@@ -20,7 +20,7 @@ const (
 	maxGain, minGain = 1.4, 0.7
 	// Loss and the quorum delay describe what was sent a second ago, so they count up to maxLaggingSeverity only.
 	maxLaggingSeverity = 1.25
-	// Well below a severity of 1, and congestionMemory after the last loss, the gain is fastGain.
+	// Well below a severity of 1, and congestionMemory after the last congestion, the gain is fastGain.
 	fastGain, congestionMemory = 2, 8 * time.Second
 	// Until then the capacity stays under the congested load, from initialProbeShare of it, rising with the square of the time.
 	initialProbeShare, probeAcceleration = 0.88, 0.007
@@ -51,7 +51,7 @@ type capacity struct {
 	load                     meter
 	congestion
 	congestionTime time.Duration
-	// peakLoad is the highest recent load, and congestedLoad is what that was when the latest loss began.
+	// peakLoad is the highest recent load, and congestedLoad is what that was when the latest congestion began.
 	peakLoad, congestedLoad float64
 	updateTime              time.Duration
 
@@ -167,16 +167,12 @@ func (c *capacity) isSurging() bool { return c.getLoad() > c.getSurgeLoad() }
 
 func (c *capacity) isCalm() bool { return !c.hasBacklog || c.bytesPerSecond <= c.getFloor() }
 
-func (c *capacity) computeLossSeverity() float64 {
-	if !c.hasBacklog {
-		return 0
-	}
-	return min((c.getCalmDeliveryRatio()-c.deliveryRatio)/toleratedLoss, maxLaggingSeverity)
-}
-
 // computeSeverities returns the congestion of this validator's own reception, and that of the quorum.
 func (c *capacity) computeSeverities() (own, quorum float64) {
-	own = max(float64(c.validationWait)/float64(queueTarget), c.computeLossSeverity())
+	own = float64(c.validationWait) / float64(queueTarget)
+	if c.hasBacklog {
+		own = max(own, min((c.getCalmDeliveryRatio()-c.deliveryRatio)/toleratedLoss, maxLaggingSeverity))
+	}
 	if c.now-c.latestDelayTime < quorumDelayLifetime {
 		quorum = min(float64(c.latestDelay-c.getBaseDelay())/float64(queueTarget), maxLaggingSeverity)
 	}
@@ -212,8 +208,8 @@ func (c *capacity) updateRate(latest congestion) {
 		floor = minCapacity
 	}
 	c.bytesPerSecond = min(c.bytesPerSecond, max(gain*c.getLoad(), floor))
-	// A delay warns of the limit in proportion, and may be a pause of this process. A link gives no warning before it drops votes.
-	if c.computeLossSeverity() > 1 {
+	// A slow quorum alone may be a pause of this process.
+	if own > 1 {
 		if c.now-c.congestionTime > c.getTargetDelay() {
 			c.congestedLoad = c.peakLoad
 		}

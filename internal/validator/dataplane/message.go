@@ -96,7 +96,7 @@ type Report struct {
 	// RequestsAcknowledgment asks for an Acknowledgment as soon as the batch is validated.
 	RequestsAcknowledgment bool
 	// HasBacklog reports that the sender would send more at a higher rate.
-	// HasFirmBacklog adds that transactions of its own firm are among them.
+	// HasFirmBacklog adds that transactions of its own firm are among them, and have waited long enough to have copies.
 	HasBacklog, HasFirmBacklog bool
 }
 
