@@ -13,7 +13,7 @@ const (
 	// A certified batch counts as validated for certifiedMemory, because a validator that asks may not have applied its block.
 	certifiedMemory = 4 * time.Second
 	// entryCharge is the memory that a held entry takes in the ledger, however short its encoding is.
-	entryCharge = 256
+	entryCharge = 512
 )
 
 // heldBatch describes a valid batch whose bytes the ledger holds.
