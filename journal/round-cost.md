@@ -33,13 +33,13 @@ Each figure is one seed, so differences under 30 ms in a p99 of the stalled mode
 
 | Change | Its own gain | Its cost |
 | --- | --- | --- |
-| The first committee has 50 seats and a threshold of 30 | `BenchmarkRound`, three runs side by side: 15.5, 18.2 and 18.7 ms became 12.6, 13.2 and 14.4; an aggregator's 29 to 31 became 22 to 29. At 2,000 validators 159 messages became 118, and 56 kB became 41. Certificates are 2.9 kB smaller | Plain p99: 1 ms on the WAN, and 78 ms under jitter |
+| The first committee has 50 seats and a threshold of 30 | `BenchmarkRound`, three runs side by side: 15.5, 18.2 and 18.7 ms became 12.6, 13.2 and 14.4; an aggregator's 29 to 31 became 22 to 29. At 2,000 validators 159 messages became 118, and 56 kB became 41. Those two figures are with a threshold of 28. By arithmetic a certificate is 2.9 kB smaller | Plain p99: 1 ms on the WAN, and 78 ms under jitter. With 30% of stake silent, 19% of the rounds need step 1 instead of 6%, and the WAN p99 is 739 instead of 649 ms |
 | A proposal from rank 0.5 on is validated two execution times before the vote | Executions a round: 1.81 became 1.07 on the plain WAN, 1.65 became 1.27 under jitter, and 1.87 became 1.28 with stalls | 0 to 20 ms. A missing batch of such a proposal is requested later |
 | Short rounds slow down from 20 ms of timer lateness, instead of 5 ms | Stalled: p99 1,562 became 1,342 ms, the interval 332 became 268 ms, and second steps 14.6% became 8.3% | See below |
 | A validated proposal's batches are synced while the committee votes | One sync less before the prepare vote, by count. A save took 4.4 ms on average, and three times that on the slowest tenth | A displaced proposal adds a sync |
 | The commit register is written once a second | 0.75 syncs less a round, by count | Damage to the last block of that second counts as a torn write |
 | A third copy of proposals and votes in short rounds under jitter, unless timers are late | Plain p99 under jitter: 1,347 became 1,207 ms, with a threshold of 28. Alone, the committee's copy gains 74 ms, the proposal's 45, and the stake vote's 41 in the median. With 500 validators on stalling hosts the median gains 50 ms, and the p99 nothing | 168 messages became 219, and 192 became 275 on those hosts, where 100 seats needed 250. The gain needs jitter that is independent for each packet |
-| A second draw of period 0 makes an aggregator only if fewer than 6 are known | With step 1 in half of the rounds, 15.0 aggregators became 10.6. On saturated links a block takes 0 to 33 ms less in four seeds | Fewer aggregators remain after an attack on those of step 0 |
+| A second draw of period 0 makes an aggregator only if fewer than 6 are known | With step 1 in half of the rounds, 15.0 aggregators became 10.6. On saturated links a block takes 0 to 33 ms less in four seeds, which is within the noise of `TestRoundsDoNotQueueOnSaturatedLinks` | Fewer aggregators remain after an attack on those of step 0 |
 
 ### The threshold
 
@@ -65,6 +65,19 @@ A validator whose timers were 5 ms late started each round on the parent's lock,
 | 12 ms | 1,427; 283 | |
 | **20 ms** | 1,342; 268 | 1,939; 383 |
 | None | 1,253; 257 | 4,666; 431 |
+
+## In the lab
+
+32 validators shared 5 cores of a busy machine, so the load was 400 transfers/s and the runs were shorter. Old and new alternated. The new commit also has changes of the data plane and the timers.
+
+| Scenario | ff1213b: p99; p50 | After: p99; p50 | Target p99 |
+| --- | --- | --- | --- |
+| `instant-wan-32`, before the third copy and the aggregator rule | 916, 945; 726, 735 | 915, 993; 720, 750 | 800 |
+| `instant-jitter-32` | 2,047, 2,043; 1,650, 1,678 | 1,932, 2,036; 1,558, 1,591 | 2,000 |
+| `instant-failure-32`, one run: the p99 of the kill; of the median second from 3 s on | 1,500; 1,110 | 1,950; 1,190 | 1,600; 1,200 |
+
+The WAN shows no gain: with 32 validators a round has few proofs to save, and its time is the links' delay. The failure run is worse. Three of its six third steps came while nine restarted validators caught up on the
+same cores, and the smaller committee explains a part of the rest. A first committee that is halved only in large networks, or a step 1 that starts at once while stake is missing, would recover that part. Neither was built.
 
 ## Rejected
 
