@@ -85,6 +85,8 @@ export class Cluster {
   readonly genesis: unknown;
   readonly network: Network;
   readonly validators: Validator[];
+  /** Their indexes follow the validators'. The methods that start, signal and kill validators also take them. */
+  readonly observers: Validator[];
   /** Belongs to the first validator. */
   readonly tlsListener: ReturnType<typeof enableTls>;
   readonly starts: History['starts'] = [];
@@ -105,7 +107,10 @@ export class Cluster {
     this.genesis = readJson(join(directory, 'genesis.json'));
     this.network = parseGenesis(this.genesis);
     const { genesisValidators } = this.network;
-    const { validators } = readJson<{ validators: { api_url: string; data_directory: string; command: string[] }[] }>(join(directory, 'devnet.json'));
+    type NodeManifest = { api_url: string; data_directory: string; command: string[] };
+    const { validators, observers = [] } = readJson<{ validators: NodeManifest[]; observers?: NodeManifest[] }>(join(directory, 'devnet.json'));
+    this.observers = observers.map(({ api_url: url, data_directory: dataDirectory, command }, index) =>
+      ({ index: validators.length + index, firm: genesisValidators.getValidator(index).firm, url, dataDirectory, command, stakeShare: 0, peerPort: 0 }));
     this.validators = validators.map(({ api_url: url, data_directory: dataDirectory, command }, index) => {
       const { peer_address: peerAddress } = readJson<{ peer_address: string }>(join(dataDirectory, '../config.json'));
       const { firm, stake } = genesisValidators.getValidator(index);

@@ -22,7 +22,7 @@ const MAX_KILL_INTERVAL_MS = 4_000;
 /** After the connectors have stopped, whatever a validator still holds gets its position within this time. */
 const SETTLING_TIME_MS = 5_000;
 
-async function killConnectors(pool: ConnectorPool, random: Random, signal: AbortSignal): Promise<number> {
+export async function killConnectors(pool: ConnectorPool, random: Random, signal: AbortSignal): Promise<number> {
   let killCount = 0;
   for (; !signal.aborted; killCount++) {
     await sleep(random.drawInteger(MAX_KILL_INTERVAL_MS));

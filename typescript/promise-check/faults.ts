@@ -8,7 +8,7 @@ import type { Recorder } from './recorder.js';
 
 /** `minority` has under a third of stake. `blocking` has over a third and under two thirds. */
 type Scope = 'minority' | 'blocking' | 'all';
-type DiskFault = 'wipe' | 'restore' | 'corrupt';
+type DiskFault = 'wipe' | 'restore' | 'corrupt' | 'reindex';
 export interface FaultType {
   action: 'kill' | 'pause' | 'partition' | 'one_way_partition';
   scope: Scope;
@@ -74,6 +74,7 @@ function damageDisk({ dataDirectory }: Validator, fault: DiskFault, random: Rand
   if (fault === 'wipe') rmSync(dataDirectory, { recursive: true });
   // The vote record is restored too, as after a rollback to a host snapshot.
   if (fault === 'restore') replaceDirectory(`${dataDirectory}.backup`, dataDirectory);
+  if (fault === 'reindex') rmSync(join(dataDirectory, 'index'), { recursive: true });
   if (fault === 'corrupt') corruptFiles(dataDirectory, random);
 }
 

@@ -1,5 +1,5 @@
 // The record of one run. Only the fields that the rules read are declared; bodies are stored whole.
-import type { ChainRecord, Receipt, Transfer } from '../src/index.js';
+import type { ChainRecord, OpenTransfer, Receipt, Transfer } from '../src/index.js';
 
 export const INITIAL_BALANCE = 100_000_000n;
 export const ACCOUNTS_PER_FIRM = 100;
@@ -48,11 +48,14 @@ export interface ResponseBody extends Outcome {
   blocks?: Block[];
   snapshot?: Block['snapshot'];
   balance?: string;
+  reserved?: string;
+  reservations?: OpenTransfer[];
+  payments?: OpenTransfer[];
   movements?: Movement[];
   progressEvents?: ProgressEvent[];
   next?: string;
   has_more?: boolean;
-  transfers?: { transfer: Transfer }[];
+  transfers?: (Outcome & { transfer: Transfer })[];
   entries?: Movement[];
   to_height?: number;
   opening_balance?: string;
@@ -78,6 +81,11 @@ export interface Submission {
 }
 
 export type Request =
+  | { kind: 'entry'; height: number; index: number }
+  | { kind: 'ending'; firm: number; id: string; waitMs: number }
+  | { kind: 'ending_receipt'; firm: number; id: string }
+  | { kind: 'open_transfers'; firm: number; list: 'incoming' | 'outgoing' | 'queue' }
+  | { kind: 'pending_feed'; firm: number; cursor: string; offset: number; limit: number }
   | Submission
   | { kind: 'lookup' | 'receipt' | 'proof'; firm: number; id: string }
   | { kind: 'operation'; firm: number; id: string; encoded: string }

@@ -1,4 +1,5 @@
-// Usage: main.js [--seed TEXT] [--duration SECONDS] [--workload ledger|checkpoint|connector]. The exit status is 0 if every promise held, and otherwise 1.
+// Usage: main.js [--seed TEXT] [--duration SECONDS] [--workload ledger|checkpoint|connector|pending] [--round-interval MILLISECONDS].
+// The exit status is 0 if every promise held, and otherwise 1.
 import assert from 'node:assert/strict';
 import { spawn, spawnSync } from 'node:child_process';
 import { randomInt } from 'node:crypto';
@@ -13,6 +14,9 @@ import { CONNECTOR_RULES, countAnswers } from './connector-rules.js';
 import { recordConnectorHistory } from './connector-run.js';
 import type { Fault } from './history.js';
 import { Model } from './model.js';
+import { PendingModel } from './pending-model.js';
+import { countPendingEvents, PENDING_RULES } from './pending-rules.js';
+import { recordPendingHistory } from './pending-run.js';
 import { countResponses, RULES } from './rules.js';
 import { recordHistory } from './run.js';
 
@@ -21,12 +25,14 @@ const MAX_PRINTED_VIOLATIONS = 3;
 const MIN_CHECKPOINT_SYNC_DURATION_MS = 150_000;
 const CHECKPOINT_WORKLOAD_FLAGS = ['--round-interval', '200ms'];
 
-const WORKLOADS = { ledger: checkLedger, checkpoint: checkLedger, connector: checkConnectors };
+const WORKLOADS = { ledger: checkLedger, checkpoint: checkLedger, connector: checkConnectors, pending: checkPendingTransfers };
 
 interface RunOptions {
   workload: keyof typeof WORKLOADS;
   seed: string;
   durationMs: number;
+  /** Only the pending workload uses it. */
+  roundIntervalMs: number;
   directory: string;
   /** The supervisor's network namespace, if the worker is to run in another. */
   parentNamespace?: string;
@@ -56,7 +62,7 @@ function printViolations(name: string, messages: Iterable<string>): number {
   return violations.length;
 }
 
-/** Returns the number of violations, as does `checkConnectors`. */
+/** Returns the number of violations, as do the other workloads. */
 async function checkLedger({ workload, seed, durationMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
   const cluster = await Cluster.create(join(directory, 'devnet'), hasNamespace, workload === 'checkpoint' ? CHECKPOINT_WORKLOAD_FLAGS : []);
   const hasCheckpointSync = workload === 'checkpoint' || durationMs >= MIN_CHECKPOINT_SYNC_DURATION_MS;
@@ -74,6 +80,16 @@ async function checkConnectors({ seed, durationMs, directory }: RunOptions, hasN
   const { faults, connectorKillCount, instructions, answers } = history;
   console.log(`${faults.length} faults, ${connectorKillCount} kills of connectors, ${instructions.length} instructions, ${answers.length} requests`);
   return Object.entries(CONNECTOR_RULES).reduce((count, [name, rule]) => count + printViolations(name, rule(history)), 0);
+}
+
+async function checkPendingTransfers({ seed, durationMs, roundIntervalMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
+  const cluster = await Cluster.create(join(directory, 'devnet'), hasNamespace, ['--connectors', '--observers', '2', '--round-interval', `${roundIntervalMs}ms`]);
+  const history = await recordPendingHistory(cluster, seed, durationMs, printFault);
+  const model = new PendingModel(history.blocks);
+  printCounts(countPendingEvents(history, model));
+  const { checkpointSyncs, exchanges, connectorCalls, blocks } = history;
+  console.log(`${checkpointSyncs.length} checkpoint syncs, ${exchanges.length + connectorCalls.length} requests, ${blocks.length} blocks, ${model.pendingTransfers.size} pending transfers`);
+  return Object.entries(PENDING_RULES).reduce((count, [name, rule]) => count + printViolations(name, rule(history, model)), 0);
 }
 
 async function runWorker(options: RunOptions): Promise<number> {
@@ -96,9 +112,9 @@ function canCreateNamespace(): boolean {
 }
 
 /** Runs the worker in a process group of its own. However the worker ends, it kills that group and deletes the data. */
-async function superviseWorker(workload: RunOptions['workload'], seed: string, durationMs: number): Promise<number> {
+async function superviseWorker(workload: RunOptions['workload'], seed: string, durationMs: number, roundIntervalMs: number): Promise<number> {
   const parentNamespace = canCreateNamespace() ? getNamespace() : undefined;
-  const options: RunOptions = { workload, seed, durationMs, parentNamespace, directory: mkdtempSync(join(tmpdir(), 'dovetail-promises-')) };
+  const options: RunOptions = { workload, seed, durationMs, roundIntervalMs, parentNamespace, directory: mkdtempSync(join(tmpdir(), 'dovetail-promises-')) };
   const command = [process.execPath, fileURLToPath(import.meta.url), '--worker', JSON.stringify(options)];
   const [executable = '', ...args] = parentNamespace ? ['unshare', '--net', ...command] : command;
   const worker = spawn(executable, args, { detached: true, stdio: ['pipe', 'inherit', 'inherit'] });
@@ -116,9 +132,12 @@ async function superviseWorker(workload: RunOptions['workload'], seed: string, d
   }
 }
 
-const { values } = parseArgs({ options: { seed: { type: 'string' }, duration: { type: 'string', default: '60' }, workload: { type: 'string', default: 'ledger' }, worker: { type: 'string' } } });
+const { values } = parseArgs({ options: { seed: { type: 'string' }, duration: { type: 'string', default: '60' }, workload: { type: 'string', default: 'ledger' }, 'round-interval': { type: 'string' }, worker: { type: 'string' } } });
 if (values.worker) process.exit(await runWorker(JSON.parse(values.worker) as RunOptions));
 const durationSeconds = Number(values.duration);
 assert(durationSeconds >= 10 && durationSeconds <= 600, `--duration is ${values.duration}, expected 10 to 600 seconds`);
-assert(values.workload === 'ledger' || values.workload === 'checkpoint' || values.workload === 'connector', `--workload is ${values.workload}, expected ledger, checkpoint or connector`);
-process.exit(await superviseWorker(values.workload, values.seed ?? String(randomInt(2 ** 31)), 1000 * durationSeconds));
+assert(Object.hasOwn(WORKLOADS, values.workload), `--workload is ${values.workload}, expected one of ${Object.keys(WORKLOADS).join(', ')}`);
+assert(values['round-interval'] === undefined || values.workload === 'pending', '--round-interval needs --workload pending');
+const roundIntervalMs = Number(values['round-interval'] ?? 250);
+assert(roundIntervalMs >= 100 && roundIntervalMs <= 2_000, `--round-interval is ${values['round-interval']}, expected 100 to 2000 milliseconds`);
+process.exit(await superviseWorker(values.workload as RunOptions['workload'], values.seed ?? String(randomInt(2 ** 31)), 1000 * durationSeconds, roundIntervalMs));

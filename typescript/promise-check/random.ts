@@ -17,9 +17,8 @@ export class Random {
   }
 
   drawElement<T>(values: readonly T[]): T {
-    const value = values[this.drawInteger(values.length)];
-    assert(value !== undefined, 'values is empty');
-    return value;
+    assert(values.length > 0, 'values is empty');
+    return values[this.drawInteger(values.length)] as T;
   }
 
   drawPermutation<T>(values: readonly T[]): T[] {

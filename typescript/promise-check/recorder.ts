@@ -25,6 +25,16 @@ function formatPath(request: UnaryRequest): string {
     case 'receipt':
     case 'proof':
       return `transfers/${request.firm}/${request.id}/${request.kind}`;
+    case 'ending':
+      return `transfers/${request.firm}/${request.id}/ending?wait_ms=${request.waitMs}`;
+    case 'ending_receipt':
+      return `transfers/${request.firm}/${request.id}/ending/receipt`;
+    case 'entry':
+      return `blocks/${request.height}/entries/${request.index}`;
+    case 'open_transfers':
+      return `firms/${request.firm}/${request.list === 'queue' ? 'queue' : `reservations?direction=${request.list}`}`;
+    case 'pending_feed':
+      return `firms/${request.firm}/pending-feed?cursor=${request.cursor}&limit=${request.limit}`;
     case 'status':
     case 'evidence':
       return request.kind;

@@ -25,7 +25,7 @@ function isLookupFinal({ httpStatus }: Exchange): boolean {
   return httpStatus === 200 || httpStatus === 404;
 }
 
-async function readBlocks(recorder: Recorder, validator: Validator, height: number): Promise<Block[]> {
+export async function readBlocks(recorder: Recorder, validator: Validator, height: number): Promise<Block[]> {
   const blocks: Block[] = [];
   while (blocks.length < height) {
     const request = { kind: 'blocks', from: blocks.length + 1, limit: Math.min(BLOCK_PAGE_LENGTH, height - blocks.length) } as const;
