@@ -4,7 +4,10 @@ import type { CheckpointSync, Exchange, History, Position } from './history.js';
 
 export const PENDING_FIRMS = [0, 2, 3];
 /** They are few, so that transfers compete for their funds. */
-export const PENDING_ACCOUNTS = PENDING_FIRMS.flatMap((firm) => [0, 1, 2, 3].map((accountNumber) => `F${firm}-${accountNumber}`));
+export const SHARED_ACCOUNTS = PENDING_FIRMS.flatMap((firm) => [0, 1, 2, 3].map((accountNumber) => `F${firm}-${accountNumber}`));
+/** These owe each other more than they hold, in a cycle. */
+export const CYCLE_ACCOUNTS = PENDING_FIRMS.map((firm) => `F${firm}-4`);
+export const PENDING_ACCOUNTS = [...SHARED_ACCOUNTS, ...CYCLE_ACCOUNTS];
 
 /** The entry at a position. An operation has no transfer. */
 export interface LedgerEntry {

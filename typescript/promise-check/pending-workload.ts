@@ -6,12 +6,13 @@ import { signTransaction, type Transfer } from '../src/index.js';
 import type { Cluster, Validator } from './cluster.js';
 import { callConnector, type ConnectorPool } from './connector-pool.js';
 import { getFirm, getTimeMs, type Outcome, type Submission } from './history.js';
-import { PENDING_ACCOUNTS, PENDING_FIRMS, type ConnectorCall } from './pending-history.js';
+import { CYCLE_ACCOUNTS, PENDING_FIRMS, SHARED_ACCOUNTS, type ConnectorCall } from './pending-history.js';
 import { Random } from './random.js';
 import { POLL_INTERVAL_MS, type Recorder } from './recorder.js';
 
 const CLIENT_COUNT = 24;
 const CONNECTOR_CLIENT_COUNT = 8;
+const CYCLE_CLIENT_COUNT = 2;
 const READER_COUNT = 4;
 const MAX_TRANSFERS_PER_TRANSACTION = 6;
 const MAX_RESERVED_AMOUNT = 25_000_000;
@@ -29,8 +30,8 @@ function computePreimage(reservation: Transfer): string {
 }
 
 function drawPayment(random: Random, firms: readonly number[], firm: number, maxAmount: number): Transfer {
-  const debit = random.drawElement(PENDING_ACCOUNTS.filter((account) => getFirm(account) === firm));
-  const credit = random.drawElement(PENDING_ACCOUNTS.filter((account) => account !== debit && firms.includes(getFirm(account))));
+  const debit = random.drawElement(SHARED_ACCOUNTS.filter((account) => getFirm(account) === firm));
+  const credit = random.drawElement(SHARED_ACCOUNTS.filter((account) => account !== debit && firms.includes(getFirm(account))));
   return { id: random.drawUetr(), debit_account: debit, credit_account: credit, currency: 'USD', amount: String(1 + random.drawInteger(maxAmount)), reference: '' };
 }
 
@@ -68,6 +69,7 @@ export class PendingWorkload {
     });
     await Promise.all([
       ...repeatCase('ledger', CLIENT_COUNT, (random) => this.#runLedgerCase(random)),
+      ...repeatCase('cycle', CYCLE_CLIENT_COUNT, (random) => this.#runCycleCase(random)),
       ...repeatCase('connector', CONNECTOR_CLIENT_COUNT, (random) => this.#runConnectorCase(random)),
       ...repeatCase('read', READER_COUNT, (random) => this.#readState(random)),
       ...PENDING_FIRMS.map((firm) => this.#followFeed(firm, signal)),
@@ -131,6 +133,18 @@ export class PendingWorkload {
     await this.#sendTransfers(random, transfers);
     const open = transfers.find((_, index) => outcomes[index]?.status === 'reserved' || outcomes[index]?.status === 'queued');
     if (open) await this.recorder.sendRequest(random.drawElement(this.#nodes), { kind: 'ending', firm, id: open.id, waitMs: WAIT_MS });
+  }
+
+  /** Sometimes a cancellation races the payment that completes the cycle. */
+  async #runCycleCase(random: Random): Promise<void> {
+    const terms = { currency: 'USD', reference: '', kind: 'queueable', queue_until_ms: Math.round(getTimeMs()) + 2_000 + 4 * this.roundIntervalMs, priority: random.drawElement([undefined, 'low'] as const) } as const;
+    const transfers = CYCLE_ACCOUNTS.map((debit, index): Transfer => {
+      const amount = String(2 * MAX_QUEUED_AMOUNT + random.drawInteger(1_000));
+      return { ...terms, id: random.drawUetr(), debit_account: debit, credit_account: CYCLE_ACCOUNTS.at(index - 1) ?? '', amount };
+    });
+    this.pendingTransfers.push(...transfers);
+    const cancellations = random.drawInteger(4) === 0 ? [drawEndingAttempt(random, random.drawElement(transfers))] : [];
+    await Promise.all([...transfers, ...cancellations].map((transfer) => this.#sendTransfers(random, [transfer])));
   }
 
   async #runConnectorCase(random: Random): Promise<void> {

@@ -49,12 +49,14 @@ func buildVersion5Vectors(ledger *Ledger) []section {
 	altered := ledger.BuildSmallReceipt(50, 1)
 	altered.Block.Header.RoundIntervalMillis++
 	action := &protocol.Action{Type: protocol.ActionSetRoundInterval, RoundIntervalMillis: 250}
+	instantPayments := &protocol.Action{Type: protocol.ActionSetInstantPayments, AnswersInstantPayments: true}
 	supervisorKey := keys.GetPublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	addition := &protocol.Action{Type: protocol.ActionAddSupervisor, Name: "central-bank", SupervisorKey: supervisorKey}
 	removal := &protocol.Action{Type: protocol.ActionRemoveSupervisor, SupervisorKey: supervisorKey}
 	return []section{
 		{"version_5_actions", []object{
 			{"firm": 1, "action": action, "encoded": encodeHex(action)},
+			{"firm": 1, "action": instantPayments, "encoded": encodeHex(instantPayments)},
 			{"firm": 1, "action": addition, "encoded": encodeHex(addition)},
 			{"firm": 1, "action": removal, "encoded": encodeHex(removal)},
 		}},

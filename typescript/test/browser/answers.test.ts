@@ -98,6 +98,9 @@ async function checkResubmission(page: Page, devnet: Devnet): Promise<void> {
   await waitForText(page, '#lookup-result', expected);
   const [, settledId] = /Transfer\s+2\/(\S+)/.exec(await page.innerText('#lookup-result')) ?? [];
   await submitLookup(page, firstPosition, expected);
+  await submitLookup(page, secondPosition, new RegExp(`Matched asposition \\(${secondPosition}\\).*${expected.source}`));
+  await page.route('**/rejections*', (route) => route.fulfill({ json: { next: '0', has_more: true, transfers: [] } }));
+  await submitLookup(page, secondPosition, /Statusrejected.*This is a resubmission, and a later one may have settled/);
 
   // Only the marker shows an attempt that another connector holds, or that has expired.
   await page.route(`**/v1/transfers/2/${settledId}*`, (route) => route.fulfill({ status: 404, json: { code: 'not_found', height: 1 } }));
@@ -159,9 +162,16 @@ async function checkKeyThatIsAPosition(page: Page, devnet: Devnet): Promise<void
   const { height, index } = (JSON.parse(output) as { position: { height: number; index: number } }).position;
   const key = `${height}-${index}`;
   await submitLookup(page, key, `Matched asposition (block ${height}, index ${index})`);
-  await waitForText(page, '#lookup-scope', 'No transfer ID, UETR, idempotency key, TxId or RtrId matches');
+  await waitForText(page, '#lookup-scope', /^Searched up to height \d+\. A payment that has this text as its key would be shown too\.$/);
   await sendPayment(devnet, key);
   await waitForText(page, '#lookup-result', new RegExp(`Matched asposition.*Matched asidempotency key ${key} of firm 3`));
+}
+
+async function checkSearchedHeight(page: Page, devnet: Devnet): Promise<void> {
+  await overrideFields(page, devnet, '/v1/status', { height: 1 });
+  await page.reload();
+  await submitLookup(page, '2', 'Hash');
+  await waitForText(page, '#lookup-scope', 'Searched up to height 2.');
 }
 
 async function checkPendingLookupFades(page: Page): Promise<void> {
@@ -269,6 +279,7 @@ test("the console's answers", { timeout: 900_000 }, async (context) => {
     await runPageTest('shows the leg of an expired group as the connector does', checkExpiredGroup);
     await runPageTest('repeats a lookup that has found nothing', checkLaterPayment);
     await runPageTest('says that it has read a key as a position', checkKeyThatIsAPosition);
+    await runPageTest('has searched at least up to the height of its match', checkSearchedHeight);
     await runPageTest('fades a pending lookup after 3 s without an answer', checkPendingLookupFades);
     for (const route of ['status', 'diagnosis'] as const) {
       await runPageTest(`changes a hidden tab's title after 3 s without a ${route}`, (page) => checkHiddenTitle(page, route));

@@ -7,7 +7,8 @@ import { chromium, type Browser, type Page } from 'playwright-core';
 import type { Devnet } from '../live/devnet.js';
 
 export interface Manifest {
-  validators: { pid: number }[];
+  validators: { pid: number; api_url: string; command: string[] }[];
+  observers: { api_url: string }[];
   connectors: { url: string; token_file: string }[];
 }
 

@@ -7,7 +7,7 @@
  *   beacon: {threshold: number, reachable_shares: number}, equivocators?: number[], resources?: Resource[], fork?: object,
  *   causes?: string[], total_stake: number, reachable_stake: number, pending_transfers: number,
  *   unreachable_validators?: number[], pending_changes?: {first_height: number, description: string}[],
- *   unreachable_firms?: {name: string, unreachable_stake: number, unreachable_validators: number, validator_count: number}[]}} Diagnosis
+ *   unreachable_firms?: {firm: number, name: string, unreachable_stake: number, unreachable_validators: number, validator_count: number}[]}} Diagnosis
  */
 /**
  * @typedef {{height: number, hash: string, timestamp_ms: number, commit_period: number, proposer: number, entry_count: number,
@@ -17,9 +17,12 @@
 /** @typedef {{epoch: number, snapshot: {validators: {id: number, firm: number, stake: number}[]}}} EpochSnapshot */
 /** @typedef {{releases: {release: string, validators: number[]}[]}} Versions */
 /**
- * @typedef {{firm: number, id: string, status: string, result?: string, position?: {height: number, index: number}, timestamp_ms?: number,
- *   transfer?: {debit_account: string, credit_account: string, currency: string, amount: string, reference?: string, kind?: string}}} TransferRecord
+ * @typedef {{id: string, debit_account: string, credit_account: string, currency: string, amount: string, reference?: string, kind?: string, reserve_until_ms?: number,
+ *   hash_lock?: string, reservation?: string, preimage?: string, queue_until_ms?: number, priority?: string, queued_payment?: string}} Transfer
  */
+/** @typedef {{height: number, index: number}} Position */
+/** @typedef {{firm: number, id: string, status: string, result?: string, position?: Position, timestamp_ms?: number, transfer?: Transfer}} TransferRecord */
+/** @typedef {{position: Position, transfer: Transfer}} QueuedPayment */
 
 const REQUEST_TIMEOUT_MS = 10_000;
 
@@ -79,6 +82,18 @@ export const fetchRounds = async (from, limit) => (await fetchJSON(`/v1/rounds?f
 
 /** A lookup has several requests for each firm, which must not delay the polls. @type {(firm: number, id: string) => Promise<TransferRecord>} */
 export const fetchTransfer = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}?allow_stale=true`, 'low');
+
+/** @type {(firm: number, id: string) => Promise<TransferRecord>} */
+export const fetchEnding = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}/ending?allow_stale=true`);
+
+/** @type {(firm: number, start: {from_height: string} | {cursor: string}) => Promise<{next: string, has_more: boolean, transfers: TransferRecord[]}>} */
+export const fetchRejections = (firm, start) => fetchJSON(`/v1/firms/${firm}/rejections?${new URLSearchParams(start)}&allow_stale=true`, 'low');
+
+/** @type {(id: string) => Promise<{currency: string, balance: string, credit_limit: string, reserved?: string, closed?: boolean, height: number}>} */
+export const fetchAccount = (id) => fetchJSON(`/v1/accounts/${id}?allow_stale=true`);
+
+/** @type {(firm: number, cursor?: string) => Promise<{height: number, next?: string, payments: QueuedPayment[]}>} */
+export const fetchQueuePage = (firm, cursor) => fetchJSON(`/v1/firms/${firm}/queue?allow_stale=true${cursor ? `&${new URLSearchParams({ cursor })}` : ''}`, 'low');
 
 /** @type {(height: string, index: string) => Promise<TransferRecord>} */
 export const fetchEntry = (height, index) => fetchJSON(`/v1/blocks/${height}/entries/${index}?allow_stale=true`);

@@ -1,13 +1,14 @@
 // Shows every match of a query and what was searched, and repeats the search while its answer can change.
 import { describeError, fetchExponents } from './api.js';
 import { createElement, createField, formatShare, getInputValue, renderChildren } from './dom.js';
+import { formatMoney } from './funds.js';
 import { Source } from './model.js';
 import { Search } from './search.js';
 
-/** @import { Round, Status, TransferRecord } from './api.js' */
+/** @import { Round, Status, Transfer, TransferRecord } from './api.js' */
 /** @import { Field } from './dom.js' */
 /** @import { Model } from './model.js' */
-/** @import { Match } from './search.js' */
+/** @import { Match, Payment } from './search.js' */
 /** @typedef {{groups: Field[][], scope: string, height: number, refresh: 'never' | 'each block' | 'each poll'}} Answer */
 
 /** The first bytes of an encrypted reference, and its least length. */
@@ -15,6 +16,7 @@ const ENVELOPE_PREFIX = '\xff\x01';
 const MIN_ENVELOPE_BYTES = 166;
 /** The reference of a marker under the ID of an expired group's leg, as expiredLeg of package connector. */
 const EXPIRED_LEG_PATTERN = /^\{"group_expiry_ms":\d+,"debit_account":"(F\d+-\d+)"\}$/;
+const LEDGER_KINDS = ['release', 'settlement', 'discard'];
 const MAX_ACCOUNT_NUMBER = 2 ** 48 - 1;
 
 /** @type {(round: Round) => Field[]} */
@@ -38,15 +40,6 @@ function describeReference(base64) {
   }
 }
 
-/** Works on the digits, because an amount can exceed 53 bits. @type {(amount: string, currency: string) => Promise<string>} */
-async function formatMoney(amount, currency) {
-  const exponent = (await fetchExponents())[currency];
-  if (exponent === undefined) return `${amount} minor units of ${currency}`;
-  const digits = amount.padStart(exponent + 1, '0');
-  const fraction = exponent > 0 ? `.${digits.slice(-exponent)}` : '';
-  return `${digits.slice(0, digits.length - exponent)}${fraction} ${currency} (${amount} minor units)`;
-}
-
 /** As IsMarker of package connector. @param {TransferRecord} record */
 function isMarker({ firm, transfer }) {
   return transfer?.currency === 'XXX' && transfer.debit_account === `F${firm}-${MAX_ACCOUNT_NUMBER}` && transfer.credit_account === `F${firm}-${MAX_ACCOUNT_NUMBER - 1}`;
@@ -62,19 +55,55 @@ function formatStatus(record) {
   const { status, result } = record;
   if (findExpiredLegAccount(record)) return 'refused: group_expired. Another attempt needs new keys.';
   if (status === 'announced') return "unknown: this resubmission was announced, and has no position. It may still settle unless the message's deadline has passed, which only the connector can tell.";
+  if (status === 'reserved') return 'reserved: the amount is held, and has not moved';
+  if (status === 'queued') return 'queued: no money is held, or has moved';
   return status === 'rejected' ? `rejected: ${result}` : status;
 }
 
 /** @param {TransferRecord} record */
 const formatPosition = ({ position }) => `block ${position?.height}, index ${position?.index}`;
 
-/** @type {(record: TransferRecord, earlierAttempts: TransferRecord[]) => Promise<Field[]>} */
-async function describeTransfer(record, earlierAttempts) {
+/** @type {(record: TransferRecord) => boolean} */
+const isOpen = ({ status }) => status === 'reserved' || status === 'queued';
+
+/** Returns the fields of the kinds of reservations and queues. @type {(transfer: Transfer) => Field[]} */
+function describePendingFields(transfer) {
+  const { id, kind = '', reserve_until_ms: reserveUntilMs, queue_until_ms: queueUntilMs } = transfer;
+  const deadlineMs = reserveUntilMs ?? queueUntilMs;
+  /** @param {string | undefined} pendingId */
+  const formatId = (pendingId) => pendingId && `${parseInt(transfer.debit_account.slice(1))}/${pendingId}`;
+  const fields = {
+    Reservation: formatId(kind === 'release' ? id : transfer.reservation),
+    'Queued payment': formatId(kind === 'settlement' || kind === 'discard' ? id : transfer.queued_payment),
+    Deadline: deadlineMs && new Date(deadlineMs).toISOString(),
+    Priority: kind === 'queueable' && (transfer.priority ?? 'normal'),
+    'Hash lock': transfer.hash_lock,
+    Preimage: transfer.preimage,
+  };
+  return Object.entries(fields).flatMap(/** @returns {Field[]} */ ([label, value]) => (value ? [[label, value]] : []));
+}
+
+/** @type {(ending: TransferRecord, exponents: Record<string, number>) => Field[]} */
+function describeEnding(ending, exponents) {
+  const { firm, id, status, transfer } = ending;
+  /** @type {Field[]} */
+  const fields = [['Ending', `${transfer?.kind} ${LEDGER_KINDS.includes(transfer?.kind ?? '') ? 'by the ledger' : `${firm}/${id}`} at ${formatPosition(ending)}`]];
+  if (status === 'settled' && transfer) fields.push(['Settled amount', formatMoney(transfer.amount, transfer.currency, exponents)]);
+  if (transfer?.preimage) fields.push(['Preimage', transfer.preimage]);
+  return fields;
+}
+
+/** @type {(payment: Payment) => Promise<Field[]>} */
+async function describePayment({ latest: record, earlierAttempts, ending, isUnlinked }) {
+  const exponents = await fetchExponents();
+  const status = ending ? `${ending.status}, after it was ${record.status}` : formatStatus(record);
   const { firm, id, position, timestamp_ms: timeMs, transfer } = record;
   /** @type {Field[]} */
-  const fields = [[position && !transfer ? 'Operation' : 'Transfer', `${firm}/${id}`], ['Status', formatStatus(record)]];
+  const fields = [[position && !transfer ? 'Operation' : 'Transfer', `${firm}/${id}`], ['Status', status]];
   if (position) fields.push(['Position', formatPosition(record)]);
   if (timeMs) fields.push(['Time', new Date(timeMs).toISOString()]);
+  if (ending) fields.push(...describeEnding(ending, exponents));
+  if (isUnlinked) fields.push(['Other attempts', "This is a resubmission, and a later one may have settled. Look up the message's UETR or TxId."]);
   for (const attempt of earlierAttempts) fields.push(['Earlier attempt', `${firm}/${attempt.id} at ${formatPosition(attempt)}, ${formatStatus(attempt)}`]);
   if (isMarker(record)) {
     const legAccount = findExpiredLegAccount(record);
@@ -82,7 +111,7 @@ async function describeTransfer(record, earlierAttempts) {
   } else if (transfer) {
     fields.push(
       ['Kind', transfer.kind ?? 'payment'], ['Debit account', transfer.debit_account], ['Credit account', transfer.credit_account],
-      ['Amount', await formatMoney(transfer.amount, transfer.currency)], ['Reference', describeReference(transfer.reference ?? '')],
+      ['Amount', formatMoney(transfer.amount, transfer.currency, exponents)], ...describePendingFields(transfer), ['Reference', describeReference(transfer.reference ?? '')],
     );
   }
   return fields;
@@ -90,21 +119,23 @@ async function describeTransfer(record, earlierAttempts) {
 
 /** @type {(match: Match) => Promise<Field[]>} */
 async function describeMatch(match) {
-  return [['Matched as', match.reading], ...('round' in match ? describeBlock(match.round) : await describeTransfer(match.latest, match.earlierAttempts))];
+  return [['Matched as', match.reading], ...('round' in match ? describeBlock(match.round) : 'fields' in match ? match.fields : await describePayment(match))];
 }
 
 /** @type {(search: Search, isPublic: boolean, hasKeyMatch: boolean, hasRejection: boolean) => string} */
-function describeScope({ height, isStale, errors, hasRefusal }, isPublic, hasKeyMatch, hasRejection) {
+function describeScope({ height, isStale, errors, hasRefusal, matches }, isPublic, hasKeyMatch, hasRejection) {
   if (errors.length > 0) return 'The search is incomplete, and is being repeated.';
-  const sentences = [`Searched up to height ${height}.`];
+  // An account and a queue state their own height.
+  const sentences = matches.some((match) => 'fields' in match) ? [] : [`Searched up to height ${height}.`];
   if (isStale) sentences.push('This validator is not current, so later blocks may exist.');
   if (isPublic) return [...sentences, 'Transfers are shown only to members and the operator.'].join(' ');
-  if (!hasKeyMatch) {
+  if (matches.length > 0 && !hasKeyMatch) sentences.push('A payment that has this text as its key would be shown too.');
+  if (matches.length === 0) {
     sentences.push('No transfer ID, UETR, idempotency key, TxId or RtrId matches, but its payment may be pending at another validator or a connector.',
       'Not searched: the TxId of a message with a UETR, MsgId, InstrId, EndToEndId, and the keys of payment files.');
   }
-  if (hasRejection) sentences.push("A later attempt may be pending elsewhere. Resubmissions are found only from the message's key or its first attempt.");
-  if (hasRefusal) sentences.push("Another firm's payment is found only if it has settled to your firm.");
+  if (hasRejection) sentences.push('A later attempt may be pending elsewhere.');
+  if (hasRefusal && (hasKeyMatch || matches.length === 0)) sentences.push("Another firm's payment is found only if it has settled to your firm, or is reserved for it.");
   return sentences.join(' ');
 }
 
@@ -112,6 +143,8 @@ function describeScope({ height, isStale, errors, hasRefusal }, isPublic, hasKey
 async function findAnswer(query, status, firmCount, isPublic) {
   const search = new Search(status);
   await search.run(query, Array.from({ length: firmCount }, (_, firm) => firm));
+  // A match is newer than the absences that were read before it, so only another search covers its height.
+  if (search.getMatchHeight() > status.height) return findAnswer(query, { ...status, height: search.getMatchHeight() }, firmCount, isPublic);
   const { matches, errors, height } = search;
   const groups = await Promise.all(matches.map(describeMatch));
   if (errors.length > 0) groups.push([['Error', describeError(errors[0])]]);
@@ -120,7 +153,8 @@ async function findAnswer(query, status, firmCount, isPublic) {
   const [hasKeyMatch, hasRejection] = [matches.some((match) => match.isByKey), statuses.includes('rejected')];
   const scope = describeScope(search, isPublic, hasKeyMatch, hasRejection);
   if (errors.length > 0 || search.isStale || statuses.includes('pending')) return { groups, scope, height, refresh: 'each poll' };
-  return { groups, scope, height, refresh: hasKeyMatch && !hasRejection && !statuses.includes('announced') ? 'never' : 'each block' };
+  const canChange = hasRejection || statuses.includes('announced') || matches.some((match) => 'fields' in match || ('latest' in match && isOpen(match.latest) && !match.ending));
+  return { groups, scope, height, refresh: hasKeyMatch && !canChange ? 'never' : 'each block' };
 }
 
 /** @type {(groups: Field[][], scope: string) => void} */

@@ -1,7 +1,7 @@
 import { renderCharts } from './charts.js';
 import { createElement, createField, formatShare, formatTime, getElement, renderChildren, renderTable } from './dom.js';
 import { Lookup } from './lookup.js';
-import { renderMembers } from './members.js';
+import { renderMembers, renderReachability } from './members.js';
 import { Model } from './model.js';
 import { renderState } from './state.js';
 
@@ -43,11 +43,17 @@ function renderRounds({ rounds }) {
 /** @param {Model} model */
 function renderMemberPanels(model) {
   const [registry, snapshot, versions, diagnosis] = [model.registry.value, model.snapshot.value, model.versions.value, model.diagnosis.value];
-  const hasData = registry && snapshot && versions && diagnosis;
-  const notice = model.isPublic() ? 'Firms, validators and the causes of a halt are shown only to members and the operator.' : 'No data.';
-  getElement('members-notice').textContent = hasData ? '' : notice;
-  getElement('validators-panel').hidden = getElement('firms').hidden = !hasData;
-  if (hasData) renderMembers(registry, snapshot, versions, model.rounds.value ?? [], diagnosis);
+  const hasReachability = versions !== undefined && diagnosis !== undefined && diagnosis.total_stake > 0;
+  let notice = model.isPublic() ? 'Firms, validators and the causes of a halt are shown only to members and the operator.' : 'No data.';
+  if (hasReachability && registry && snapshot) {
+    notice = '';
+    renderMembers(registry, snapshot, versions, model.rounds.value ?? [], diagnosis);
+  } else if (hasReachability) {
+    notice = 'Without the registry, only firms with an unreachable validator are known.';
+    renderReachability(versions, diagnosis);
+  }
+  getElement('members-notice').textContent = notice;
+  getElement('validators-panel').hidden = getElement('firms').hidden = !hasReachability;
 }
 
 /** Renders all that changes with time alone, so that it changes while a request hangs. @type {(model: Model, lookup: Lookup) => void} */
@@ -56,7 +62,7 @@ function renderFreshness(model, lookup) {
   renderSummary(model);
   renderCharts(model);
   for (const id of ['charts', 'rounds-panel']) getElement(id).classList.toggle('stale', !model.status.isCurrent() || !model.rounds.isCurrent());
-  const hasCurrentMembers = [model.diagnosis, model.registry, model.snapshot, model.versions].every((source) => source.isCurrent());
+  const hasCurrentMembers = [model.diagnosis, model.versions, ...(model.registry.value && model.snapshot.value ? [model.registry, model.snapshot] : [])].every((source) => source.isCurrent());
   for (const id of ['firms', 'validators', 'pending-changes']) getElement(id).classList.toggle('stale', !hasCurrentMembers);
   for (const id of ['lookup-result', 'lookup-scope']) getElement(id).classList.toggle('stale', lookup.isStale());
 }

@@ -89,3 +89,19 @@ export function renderMembers(registry, snapshot, versions, rounds, diagnosis) {
   renderFirms(registry, validators, rounds.length);
   renderValidators(validators, rounds.length);
 }
+
+/** Renders what a validator reports while it may not show its head, and so neither the registry nor a snapshot. @type {(versions: Versions, diagnosis: Diagnosis) => void} */
+export function renderReachability(versions, diagnosis) {
+  renderTable('firms', ['ID', 'Name', 'Unreachable stake', 'Reachable'], (diagnosis.unreachable_firms ?? []).map((firm) => ({
+    isError: true,
+    cells: [firm.firm, firm.name, formatShare(firm.unreachable_stake, diagnosis.total_stake), `${firm.validator_count - firm.unreachable_validators} of ${firm.validator_count}`],
+  })));
+  const unreachable = new Set(diagnosis.unreachable_validators);
+  const filter = getInputValue('validator-filter').toLowerCase();
+  const rows = [
+    ...[...unreachable].map((id) => ({ isError: true, cells: [id, 'unreachable', ''] })),
+    ...versions.releases.flatMap(({ release, validators }) => validators.filter((id) => !unreachable.has(id)).map((id) => ({ cells: [id, 'reachable', release] }))),
+  ].filter(({ cells }) => cells.some((cell) => (typeof cell === 'number' ? String(cell) === filter : cell.toLowerCase().startsWith(filter))));
+  getElement('validator-count').textContent = `Showing ${Math.min(rows.length, MAX_VALIDATOR_ROWS)} of ${rows.length}`;
+  renderTable('validators', ['ID', 'State', 'Release'], rows.slice(0, MAX_VALIDATOR_ROWS));
+}

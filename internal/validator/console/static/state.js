@@ -20,8 +20,8 @@ function describeResource({ name, subject, remaining, capacity }) {
 /** @param {Diagnosis} diagnosis */
 const isStakeLow = ({ reachable_stake: reachable, total_stake: total }) => reachable < LOW_STAKE_RATIO * total;
 
-/** @param {Diagnosis} diagnosis */
-const hasQuorum = ({ reachable_stake: reachable, total_stake: total }) => 3n * BigInt(reachable) > 2n * BigInt(total);
+/** An observer that reaches no validator reports a total stake of 0. @param {Diagnosis} diagnosis */
+const lacksQuorum = ({ reachable_stake: reachable, total_stake: total }) => total > 0 && 3n * BigInt(reachable) <= 2n * BigInt(total);
 
 /** @param {Diagnosis} diagnosis */
 function listWarnings(diagnosis) {
@@ -32,7 +32,7 @@ function listWarnings(diagnosis) {
   if (reachable < total && beacon.reachable_shares < LOW_SHARES_FACTOR * beacon.threshold) {
     warnings.unshift(`Only ${beacon.reachable_shares} beacon shares are reachable, and the next epoch needs ${beacon.threshold}.`);
   }
-  if (!hasQuorum(diagnosis)) {
+  if (lacksQuorum(diagnosis)) {
     warnings.unshift(`Only ${formatShare(reachable, total)} of stake is reachable, and a block needs more than two thirds.`);
   } else if (isStakeLow(diagnosis)) {
     const margin = formatShare(Math.max(0, reachable - (2 * total) / 3), total);
@@ -52,10 +52,11 @@ function listUnreachableFirms(diagnosis) {
 function describeState(model, hasWarnings) {
   const [status, diagnosis] = [model.status.getCurrent(), model.diagnosis.getCurrent()];
   if (diagnosis?.fork) return ['Forked', 'error'];
+  if (!status && diagnosis && model.status.error && lacksQuorum(diagnosis)) return ['No quorum reachable', 'error'];
   if (!status && diagnosis) return [model.status.error ? 'Catching up' : 'No answer', 'error'];
   if (!status) return !model.status.error && !model.status.value && Date.now() - startMs < 3000 ? ['Connecting', 'warning'] : ['No answer', 'error'];
   if (status.stale_ms || diagnosis?.advancing === false) return ['Not advancing', 'error'];
-  if (diagnosis && !hasQuorum(diagnosis)) return ['No quorum reachable', 'error'];
+  if (diagnosis && lacksQuorum(diagnosis)) return ['No quorum reachable', 'error'];
   if (model.getBlockAgeMs() > model.getMaxGapMs()) return ['Block overdue', 'warning'];
   if (diagnosis && isStakeLow(diagnosis)) return ['Quorum at risk', 'warning'];
   return hasWarnings ? ['Advancing, with warnings', 'warning'] : ['Advancing', 'success'];
