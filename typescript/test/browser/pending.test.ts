@@ -12,16 +12,16 @@ const WAIT_TIMEOUT_MS = 60_000;
 const BALANCE = 100_000_000;
 
 /** Runs `reservation create` or `queue send`, and returns the transfer's ID. */
-async function startTransfer(devnet: Devnet, command: string, account: string, amount: number, ...flags: string[]): Promise<string> {
-  const id = randomUUID();
-  await devnet.runCommand(...command.split(' '), '--id', id, '--from', account, '--to', 'F3-1', '--currency', 'USD', '--amount', String(amount), ...flags);
+async function startTransfer(devnet: Devnet, command: string, account: string, amount: number, durationSeconds: number, ...flags: string[]): Promise<string> {
+  const [id, deadline] = [randomUUID(), new Date(Date.now() + 1000 * durationSeconds).toISOString()];
+  await devnet.runCommand(...command.split(' '), '--id', id, '--from', account, '--to', 'F3-1', '--currency', 'USD', '--amount', String(amount), '--until', deadline, ...flags);
   return id;
 }
 
 async function checkReservations(page: Page, devnet: Devnet, firm: number): Promise<void> {
   const account = `F${firm}-1`;
-  const released = await startTransfer(devnet, 'reservation create', `F${firm}-3`, 5, '--until', '8s');
-  const id = await startTransfer(devnet, 'reservation create', account, 1250, '--until', '10m');
+  const released = await startTransfer(devnet, 'reservation create', `F${firm}-3`, 5, 10);
+  const id = await startTransfer(devnet, 'reservation create', account, 1250, 600);
   await submitLookup(page, account, /Balance1000000\.00 USD.*Reserved12\.50 USD.*Available999987\.50 USD.*Queued payments0 at/);
   await submitLookup(page, id, /Statusreserved: the amount is held.*Kindreservation.*Deadline\d{4}-/);
   await devnet.runCommand('reservation', 'post', '--firm', String(firm), '--amount', '1000', id);
@@ -33,8 +33,8 @@ async function checkReservations(page: Page, devnet: Devnet, firm: number): Prom
 
 async function checkQueue(page: Page, devnet: Devnet, firm: number): Promise<void> {
   const account = `F${firm}-2`;
-  const low = await startTransfer(devnet, 'queue send', account, BALANCE + 2, '--until', '5m', '--priority', 'low');
-  const urgent = await startTransfer(devnet, 'queue send', account, BALANCE + 1, '--until', '10m', '--priority', 'urgent');
+  const low = await startTransfer(devnet, 'queue send', account, BALANCE + 2, 300, '--priority', 'low');
+  const urgent = await startTransfer(devnet, 'queue send', account, BALANCE + 1, 600, '--priority', 'urgent');
   const expectedQueue = new RegExp(`Queued payments2 at height \\d+${account}, urgent1000000\\.01 USD.*${urgent}${account}, low.*${low}`);
   await submitLookup(page, account, expectedQueue);
   await submitLookup(page, `F${firm}`, new RegExp(`queue of firm ${firm}${expectedQueue.source}`));

@@ -45,15 +45,17 @@ function renderMemberPanels(model) {
   const [registry, snapshot, versions, diagnosis] = [model.registry.value, model.snapshot.value, model.versions.value, model.diagnosis.value];
   const hasReachability = versions !== undefined && diagnosis !== undefined && diagnosis.total_stake > 0;
   let notice = model.isPublic() ? 'Firms, validators and the causes of a halt are shown only to members and the operator.' : 'No data.';
-  if (hasReachability && registry && snapshot) {
+  const hasMembers = hasReachability && registry !== undefined && snapshot !== undefined;
+  const hasOnlyReachability = hasReachability && !hasMembers && Boolean(model.registry.error ?? model.snapshot.error);
+  if (hasMembers) {
     notice = '';
     renderMembers(registry, snapshot, versions, model.rounds.value ?? [], diagnosis);
-  } else if (hasReachability) {
+  } else if (hasOnlyReachability) {
     notice = 'Without the registry, only firms with an unreachable validator are known.';
     renderReachability(versions, diagnosis);
   }
   getElement('members-notice').textContent = notice;
-  getElement('validators-panel').hidden = getElement('firms').hidden = !hasReachability;
+  getElement('validators-panel').hidden = getElement('firms').hidden = !hasMembers && !hasOnlyReachability;
 }
 
 /** Renders all that changes with time alone, so that it changes while a request hangs. @type {(model: Model, lookup: Lookup) => void} */
