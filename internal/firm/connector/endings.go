@@ -3,6 +3,7 @@ package connector
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -129,10 +130,13 @@ func (c *Connector) checkStatedDeadline(ctx context.Context, deadline protocol.T
 	if cause == nil {
 		return nil, nil
 	}
+	if !errors.Is(cause, pending.ErrDeadlineTooNear) {
+		return nil, problems.New(client.CodeInvalidRequest, "%v", cause)
+	}
 	if now.UnixMilli() > int64(deadline) {
 		if status, err := c.ledger.GetStatus(ctx); err == nil && status.LedgerTime > deadline {
 			return finality.NewRefusal(finality.CodeDeadlinePassed, "the deadline was %s", pending.Deadline(deadline)), nil
 		}
 	}
-	return nil, problems.New(client.CodeInvalidRequest, "%v", cause)
+	return new(finality.NewUnsentFailure(finality.CodeDeadlineTooNear, "%v", cause)), nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/markers"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -93,4 +94,16 @@ func (p *payer) waitForCurrentBlock(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// readConfirmingAbsence repeats a read that fails with not_found once it reflects every earlier block, because the request may be the
+// retry of one that another connector has completed.
+func (p *payer) readConfirmingAbsence(ctx context.Context, read func() (*client.TransferRecord, error)) (*client.TransferRecord, error) {
+	if record, err := read(); client.GetCode(err) != client.CodeNotFound {
+		return record, err
+	}
+	if err := p.waitForCurrentBlock(ctx); err != nil {
+		return nil, problems.New(client.CodeUnavailable, "the validator shows no such transfer, but no block since this request confirms that: %v", err)
+	}
+	return read()
 }

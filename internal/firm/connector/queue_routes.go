@@ -63,14 +63,20 @@ func (c *Connector) cancelPayment(call *call) error {
 	id := c.ids.DeriveTransferID(key)
 	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
-	record, err := c.finder.LookUpPayment(ctx, call.token, nil, id)
+	record, err := c.payer.readConfirmingAbsence(ctx, func() (*client.TransferRecord, error) {
+		record, err := c.finder.LookUpPayment(ctx, call.token, nil, id)
+		if err != nil {
+			return nil, problems.ConvertLedgerError(err)
+		} else if record == nil {
+			return nil, problems.New(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; "+
+				"a message without a UETR needs its transfer_id from /v1/queue", c.ledger.MinHeight())
+		}
+		return record, nil
+	})
 	var started *payment
 	switch {
 	case err != nil:
-		return problems.ConvertLedgerError(err)
-	case record == nil:
-		return problems.New(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; "+
-			"a message without a UETR needs its transfer_id from /v1/queue", c.ledger.MinHeight())
+		return err
 	case record.Status == client.StatusPending:
 		started = newFinishedPayment(finality.NewFailure(finality.CodeNotQueued, "the payment has no position yet"))
 	case record.Status != client.StatusQueued:

@@ -72,12 +72,13 @@ func TestQueueNeedsValidTermsAndTheRightToPay(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
 		for request, cause := range map[string]string{
-			buildQueueable("key", "1", "normal", 8*time.Second): "at least 9s", buildQueueable("key", "1", "high", time.Hour): "priority",
+			buildQueueable("key", "1", "high", time.Hour):                       "priority",
 			addFields(buildPayment("key", "F1-1", "1"), `"priority": "normal"`): "needs queue_until", buildQueueable("key", "90000000000000", "low", time.Hour): "at most",
 			addFields(buildReservation("key", "1", time.Hour), formatDeadline("queue_until", time.Hour)): "kind reservation",
 		} {
 			payer.requireResponse("/v1/payments", request, http.StatusBadRequest, cause)
 		}
+		payer.requireResponse("/v1/payments", buildQueueable("key", "1", "normal", 8*time.Second), http.StatusServiceUnavailable, "deadline_too_near", "at least 9s")
 		payer.requireResponse("/v1/payments", buildQueueable("key", "2000000", "normal", time.Hour), http.StatusOK, `"status":"queued"`)
 		for _, options := range []string{"rights=read,return accounts=all", "rights=pay,read accounts=F0-2"} {
 			f.writeFile("token", "token app "+testToken+" "+options+"\n")

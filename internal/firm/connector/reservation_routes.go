@@ -206,7 +206,7 @@ func (c *Connector) answerReservation(call *call, request any, convert func(rese
 	}
 	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
-	record, err := c.readNamedReservation(ctx, call)
+	record, err := c.payer.readConfirmingAbsence(ctx, func() (*client.TransferRecord, error) { return c.readNamedReservation(ctx, call) })
 	if err != nil {
 		return err
 	}

@@ -119,12 +119,13 @@ func TestReservationNeedsValidTerms(t *testing.T) {
 		payer, payment := f.newConnector(0), buildPayment("key", "F1-1", "1")
 		near := buildReservation("key", "1", 9*time.Second-time.Millisecond)
 		for request, cause := range map[string]string{
-			near: "at least 9s", buildReservation("key", "1", 32*24*time.Hour): "31 days",
+			buildReservation("key", "1", 32*24*time.Hour):                "31 days",
 			addFields(payment, `"reserve_until": "2027-01-02T00:00:00"`): "offset from UTC", addFields(payment, `"hash_lock": "`+strings.Repeat("0", 64)+`"`): "needs reserve_until",
 			addFields(buildReservation("key", "1", time.Hour), `"return_of": "`+formatUETR(1)+`"`): "kind return",
 		} {
 			payer.requireResponse("/v1/payments", request, http.StatusBadRequest, cause)
 		}
+		payer.requireResponse("/v1/payments", near, http.StatusServiceUnavailable, `"status":"pending"`, "deadline_too_near", "at least 9s")
 		time.Sleep(15 * time.Second)
 		payer.requireResponse("/v1/payments", near, http.StatusUnprocessableEntity, `"status":"refused"`, "deadline_passed")
 		payer.reserve(buildReservation("key", "1", 9*time.Second+time.Millisecond))

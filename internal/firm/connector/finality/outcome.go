@@ -32,6 +32,8 @@ const (
 	CodeGroupExpired client.Code = "group_expired"
 	// CodeDeadlinePassed reports a payment without a position whose deadline the ledger has passed.
 	CodeDeadlinePassed client.Code = "deadline_passed"
+	// CodeDeadlineTooNear reports a payment that this connector does not sign, although an earlier attempt may have or get a position.
+	CodeDeadlineTooNear client.Code = "deadline_too_near"
 	// CodeNotQueued reports the cancellation of a payment that has not joined a queue.
 	CodeNotQueued client.Code = "not_queued"
 	// CodeDailyLimitExceeded reports a request that its token's daily limit does not cover.

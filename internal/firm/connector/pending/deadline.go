@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 
 // maxLedgerTimeLead is the time by which a faulty proposer can move ledger time ahead of the clocks.
 const maxLedgerTimeLead = 5 * time.Second
+
+// ErrDeadlineTooNear marks a deadline that an earlier attempt, with the same content, may have met.
+var ErrDeadlineTooNear = errors.New("the deadline is too near")
 
 // Deadline is a time in JSON, in the form of RFC 3339.
 type Deadline protocol.Time
@@ -35,7 +39,7 @@ func CheckDeadline(deadline protocol.Time, now time.Time, roundInterval time.Dur
 	minDuration, maxDuration := maxLedgerTimeLead+2*roundInterval, protocol.MaxPendingMillis*time.Millisecond
 	switch duration := time.UnixMilli(int64(deadline)).Sub(now); {
 	case duration < minDuration:
-		return fmt.Errorf("the deadline is %s, expected at least %s from now, which is %s and two rounds", Deadline(deadline), minDuration, maxLedgerTimeLead)
+		return fmt.Errorf("%w: it is %s, expected at least %s from now, which is %s and two rounds", ErrDeadlineTooNear, Deadline(deadline), minDuration, maxLedgerTimeLead)
 	case duration > maxDuration:
 		return fmt.Errorf("the deadline is %s, expected at most %d days from now", Deadline(deadline), maxDuration/(24*time.Hour))
 	}
