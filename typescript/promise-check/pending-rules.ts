@@ -129,14 +129,10 @@ function* checkAppendOnly({ exchanges }: PendingHistory): Iterable<string> {
   }
 }
 
-function isFinalCall({ body }: ConnectorCall): boolean {
-  return body.position !== undefined || body.code === 'deadline_passed';
-}
-
 function agreesWithLedger({ firm, id, step, body }: ConnectorCall, { blocks }: PendingHistory, model: PendingModel): boolean {
   const key = formatKey(firm, id);
   const ending = model.pendingTransfers.get(key)?.ending;
-  if (!body.position) return body.code !== 'deadline_passed' || !EFFECTIVE_RESULTS.has(model.signedEntries.get(key)?.result ?? '');
+  if (!body.position) return true;
   if (step === 'start') return agreesWithEntry(body, model.signedEntries.get(key));
   if (step === 'status') {
     const hasAmount = body.settled_amount === undefined || Math.round(100 * Number(body.settled_amount)) === Number(ending?.transfer?.amount);
@@ -154,8 +150,9 @@ function* checkConnectorCalls(history: PendingHistory, model: PendingModel): Ite
     if (call.step === 'status' || call.httpStatus === 0 || call.httpStatus === 429 || call.httpStatus === 503) continue;
     const requestKey = `${formatKey(call.firm, call.id)}/${call.step}`;
     const first = firstCalls.get(requestKey);
-    if (!first && isFinalCall(call)) firstCalls.set(requestKey, call);
-    if (!first || (!isFinalCall(call) && call.startMs < first.endMs)) continue;
+    const isFinal = call.body.position !== undefined || call.body.status === 'refused';
+    if (!first && isFinal) firstCalls.set(requestKey, call);
+    if (!first || (!isFinal && call.startMs < first.endMs)) continue;
     if (call.body.status !== first.body.status || !isDeepStrictEqual(call.body.position, first.body.position)) yield `${JSON.stringify(first)} was followed by ${JSON.stringify(call)}`;
   }
 }

@@ -118,8 +118,8 @@ func (c *Connector) waitForChange(call *call, found *lookup.Payment, waitEnd tim
 	}
 }
 
-// checkStatedDeadline returns a final refusal once the ledger has passed deadline, because no connector's attempt can then start. The
-// lookup that precedes each refusal reads that block or a later one.
+// checkStatedDeadline lets a payment be signed again once the ledger has passed deadline. Only a certified rejection is then final,
+// because an earlier attempt can still take a position.
 func (c *Connector) checkStatedDeadline(ctx context.Context, deadline protocol.Time) (refusal *finality.Outcome, denial *client.Problem) {
 	roundInterval, err := c.payer.readRoundInterval()
 	if err != nil {
@@ -135,7 +135,7 @@ func (c *Connector) checkStatedDeadline(ctx context.Context, deadline protocol.T
 	}
 	if now.UnixMilli() > int64(deadline) {
 		if status, err := c.ledger.GetStatus(ctx); err == nil && status.LedgerTime > deadline {
-			return finality.NewRefusal(finality.CodeDeadlinePassed, "the deadline was %s", pending.Deadline(deadline)), nil
+			return nil, nil
 		}
 	}
 	return new(finality.NewUnsentFailure(finality.CodeDeadlineTooNear, "%v", cause)), nil

@@ -127,9 +127,10 @@ func TestReservationNeedsValidTerms(t *testing.T) {
 		}
 		payer.requireResponse("/v1/payments", near, http.StatusServiceUnavailable, `"status":"pending"`, "deadline_too_near", "at least 9s")
 		time.Sleep(15 * time.Second)
-		payer.requireResponse("/v1/payments", near, http.StatusUnprocessableEntity, `"status":"refused"`, "deadline_passed")
-		payer.reserve(buildReservation("key", "1", 9*time.Second+time.Millisecond))
-		payer.requireResponse("/v1/payments", payment, http.StatusConflict)
+		payer.requireResponse("/v1/payments", near, http.StatusUnprocessableEntity, `"status":"rejected"`, "deadline_passed", `"position"`)
+		payer.requireResponse("/v1/payments", buildReservation("key", "1", time.Hour), http.StatusConflict)
+		payer.reserve(buildReservation("other", "1", 9*time.Second+time.Millisecond))
+		payer.requireResponse("/v1/payments", buildPayment("other", "F1-1", "1"), http.StatusConflict)
 	})
 }
 

@@ -30,8 +30,6 @@ const (
 	CodeUnknownKey client.Code = "unknown_key"
 	// CodeGroupExpired reports an expired group, for which markers have taken the IDs of this firm's legs.
 	CodeGroupExpired client.Code = "group_expired"
-	// CodeDeadlinePassed reports a payment without a position whose deadline the ledger has passed.
-	CodeDeadlinePassed client.Code = "deadline_passed"
 	// CodeDeadlineTooNear reports a payment that this connector does not sign, although an earlier attempt may have or get a position.
 	CodeDeadlineTooNear client.Code = "deadline_too_near"
 	// CodeNotQueued reports the cancellation of a payment that has not joined a queue.
