@@ -4,7 +4,7 @@
 The aim is 1.5 µs for each transfer.
 
 **Method.** `go test ./internal/validator/transport -run '^$' -bench Sites -benchtime 1x -cpu 1,4` starts two sites of eight processes. Each has the transport with 2,000 peers behind the lab's shaper, relays five shards a second to
-249 distributors, passes on what it gets, and broadcasts a vote every 2 s. It runs no data plane. Four cores of a busy host, on which the first version gave 6.1 to 7.2 µs in five runs; the others are one to three runs each.
+249 distributors, passes on what it gets, and broadcasts a vote every 2 s. It runs no data plane. Four cores of a busy host, whose load moved the figures by a fifth. The first table's rows are one to three runs at different times, so it overstates the total gain; the second table is the one to trust.
 
 | Change, each with the bold ones above it | µs a transfer, `GOMAXPROCS` 1 | With 4 | A pass takes, ms |
 | --- | --- | --- | --- |
@@ -16,7 +16,15 @@ The aim is 1.5 µs for each transfer.
 | Turns of 32 packets | 4.5 | | 5.3 |
 | That, and a read every 10 ms instead of 4 | 4.3 | 4.7 | 6.7 |
 
-- The last two rows also wrote 64 packets in a call, as did the two before them. The kept version writes 32, because the loss sample sends its pings only between calls, and `TestOverestimatedRateFallsBehindAShortQueue` then failed 1 of 40 runs.
+| Before and after, alternately | µs a transfer |
+| --- | --- |
+| `GOMAXPROCS` 1 | 5.0 and 4.6; 6.1 and 5.4; 5.9 and 5.0; 6.5 and 5.7; 6.4 and 4.9; 6.5 and 5.0 |
+| `GOMAXPROCS` 4 | 7.0 and 5.7; 6.6 and 5.5 |
+
+That is 8 to 24% less, and still over three times the aim. Eight real validators in two sites, at 4,000 transfers/s of 1,335 bytes, already send in runs. There the hold saved no measurable CPU time,
+and raised the median wait from 512, 519 and 527 ms to 524, 527 and 532. The p99 was 690, 687 and 843 ms without it, and 819, 788 and 725 with it.
+
+- The last two rows of the first table also wrote 64 packets in a call, as did the two before them. The kept version writes 32, because the loss sample sends its pings only between calls, and `TestOverestimatedRateFallsBehindAShortQueue` then failed 1 of 40 runs.
 - The slower read was not kept: it would add 3 ms to each hop of a round.
 - The gain of the padding is inside the noise. It stays because the kernel segments only packets of one length, and shards differ by their proofs.
 - A hold for any peer that had data in the last 10 ms would delay all but the first shard of every burst. So a peer must have had data in each of the last four intervals.
