@@ -74,10 +74,18 @@ A validator whose timers were 5 ms late started each round on the parent's lock,
 | --- | --- | --- | --- |
 | `instant-wan-32`, before the third copy and the aggregator rule | 916, 945; 726, 735 | 915, 993; 720, 750 | 800 |
 | `instant-jitter-32` | 2,047, 2,043; 1,650, 1,678 | 1,932, 2,036; 1,558, 1,591 | 2,000 |
-| `instant-failure-32`, one run: the p99 of the kill; of the median second from 3 s on | 1,500; 1,110 | 1,950; 1,190 | 1,600; 1,200 |
 
-The WAN shows no gain: with 32 validators a round has few proofs to save, and its time is the links' delay. The failure run is worse. Three of its six third steps came while nine restarted validators caught up on the
-same cores, and the smaller committee explains a part of the rest. A first committee that is halved only in large networks, or a step 1 that starts at once while stake is missing, would recover that part. Neither was built.
+The WAN shows no gain: with 32 validators a round has few proofs to save, and its time is the links' delay. **`instant-failure-32` became worse:**
+
+| Build, with one figure for each run | p99 of the kill; target 1,600 | p99 of the median second from 3 s on; target 1,200 |
+| --- | --- | --- |
+| ff1213b | 1,500; 1,276 | 1,112; 1,091 |
+| After | 1,950; 2,250; 1,562 | 1,195; 1,190; 1,123 |
+| After, slowing down from 5 ms of lateness | 1,349 | 1,226 |
+| The same, with 100 seats in the first committee | 1,203 | 1,049 |
+
+So the smaller committee costs about 0.1 s while 30% of stake is dead, as in the model. The threshold for late timers may explain the rest of the first column: nine restarted validators catch up on the
+same five cores. Single runs cannot show that, so repeat this on quiet cores. A first committee that is halved only in large networks, or a step 1 that starts at once while stake is missing, should recover the 0.1 s. Neither was built.
 
 ## Rejected
 
