@@ -44,17 +44,22 @@ in flight together can therefore take either order, and the other sender can com
 
 ## An underfunded request
 
-One transaction in each round took 164 s for 100 messages with deadlines, and 92 s for 5,000 without. Package `ordering` now plans each round from the balance.
+One transaction in each round took 164 s for 100 messages with deadlines, and 92 s for 5,000 without.
 
 | Option | Verdict |
 | --- | --- |
 | Predict every result, and send the settling payments and then the others | Two rounds, but wrong if a predicted payment is rejected for another cause, such as a closed account: a later one takes the funds that it leaves |
-| **Pass over each payment above the balance, which fails in any order. Send the others together while all are covered, or else in one transaction** | Exact while the funds change only by this request. Equal amounts take two rounds. 5,000 uneven ones took 3 or 4 in 100 seeds, with a median of 4 |
-| Let payments with the same or distant deadlines share a transaction | Exact; also built |
+| Pass over each payment above the balance, which fails in any order. Send the others together while all are covered, or else in one transaction | Built in c5fa763, and removed. Exact only while the funds change only by this request. Equal amounts take two rounds. 5,000 uneven ones took 3 or 4 in 100 seeds, with a median of 4 |
+| **Let payments with the same or distant deadlines share a transaction** | Exact. The 100 messages take 2 rounds |
 
-On a development network with 2 s rounds, three runs of each took 3.4 to 3.8 s and 3.6 to 4.0 s.
+With both, on a development network with 2 s rounds, three runs of each took 3.4 to 3.8 s and 3.6 to 4.0 s.
 
-The cost is a second way into this bug: funds that arrive during the last round go to whichever of its transactions comes first.
+Passing over a payment was a second way into this bug, and needed no other sender. Any credit between the read of the balance and the block lets that payment settle, and it can then take the funds of an earlier, covered one:
+`TestOrderHoldsIfFundsArriveAfterTheBalanceWasRead`. A busy account gets credits in every round, and 78705e4 promises order there. So the 5,000 take 45 rounds again.
+
+A ledger rule could restore that speed: a transaction that takes positions only if all of its transfers are rejected, which the connector signs again without that condition otherwise. It does not help against another sender. Not built.
+
+Sharing first split the payments of several accounts at the size limit, wherever that fell, so one account's were in two concurrent transactions. Each account now has its own.
 
 A named predecessor would end both ways, but needs more than a field. If a transaction that precedes its predecessor is only skipped, the order of the second attempt above breaks most chains, and each break costs a round and a new broadcast.
 If execution reorders a block instead, rows no longer follow their batches, which pruning and the parallel plan rely on. Reservations do not help, because a payment cannot draw on one.

@@ -78,19 +78,24 @@ func (p *payer) followEnding(ctx context.Context, started *payment, selectStart 
 
 // auditEnding records the ending of the firm's pending transfer that has the outcome started, once it has one.
 func (p *payer) auditEnding(key auditlog.Key, started finality.Outcome) {
-	if p.auditedStartCount.Add(1) > maxAuditedStarts {
-		p.auditedStartCount.Add(-1)
+	p.mutex.Lock()
+	if p.auditedStarts[key.TransferID] || len(p.auditedStarts) == maxAuditedStarts {
+		p.mutex.Unlock()
 		return
 	}
+	p.auditedStarts[key.TransferID] = true
+	p.mutex.Unlock()
 	start, _ := p.findOwnStart(key.TransferID, started)
 	// The tracker's lifetime bounds the watch, and a context without an end takes no memory.
 	p.finder.Tracker.Watch(context.Background(), start, func(record *client.TransferRecord) {
-		p.auditedStartCount.Add(-1)
 		var settledAmount protocol.Amount
 		if record.Status == client.StatusSettled {
 			settledAmount = record.Transfer.Amount
 		}
 		p.auditLog.End(key, auditlog.Outcome{Status: record.Status, Result: record.Result, Position: record.Position}, settledAmount)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.auditedStarts, key.TransferID)
 	})
 }
 

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -105,4 +108,35 @@ type portRouter struct{ *fixture }
 
 func (r portRouter) RoundTrip(request *http.Request) (*http.Response, error) {
 	return r.Endpoints[require.Value(strconv.Atoi(request.URL.Port()))].HTTPClient.Transport.RoundTrip(request)
+}
+
+func TestAuditLogHasOneEndingForAnyNumberOfRetries(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, request := f.newAuditedConnector("rights=pay,answer accounts=all"), addFields(buildPayment("key", "F1-1", "5"), formatDeadline("reserve_until", time.Hour))
+		for range 3 {
+			payer.requireResponse("/v1/payments", request, http.StatusOK, "reserved")
+		}
+		time.Sleep(time.Second)
+		f.newConnector(1).requireResponse("/v1/reservations/0/"+payer.ids.DeriveTransferID("key").String()+"/post", "{}", http.StatusOK)
+		time.Sleep(time.Second)
+		payer.requireResponse("/v1/payments", request, http.StatusOK, "reserved")
+		time.Sleep(time.Second)
+		require.NoError(f, payer.close())
+		paths := require.Value(filepath.Glob(filepath.Join(f.directory, "audit", "*2027*")))
+		if count := strings.Count(string(require.Value(os.ReadFile(paths[0]))), `"event":"ended"`); count != 1 {
+			f.Errorf("the audit log has %d endings, expected 1", count)
+		}
+	})
+}
+
+func TestCancellationReachesAQueuedResubmission(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, message := f.newConnector(0), buildCreditTransfer(buildTransaction(1, "1000001"))
+		payer.requireStatuses(message, "RJCT AM04")
+		payer.requireStatusesAt("/v1/iso20022?resubmission=1&queue_until=2027-01-01T17:00:00Z", message, "ACSP")
+		for range 2 {
+			payer.requireResponse("/v1/payments/"+formatUETR(1)+"/cancel", "{}", http.StatusOK, `"status":"cancelled"`)
+		}
+		payer.requireStatuses(message, "RJCT DS02")
+	})
 }

@@ -117,7 +117,7 @@ func listInstantInstructions(answers []instantAnswer) (instructions []*instructi
 }
 
 // convertInstantAnswer completes converted. An answer that is at fault gets no code, because RJCT would read as the payment's.
-func (c *Connector) convertInstantAnswer(ctx context.Context, caller *tokens.Token, message *iso20022.Message, transaction *iso20022.Transaction, converted *instantAnswer) (err error) {
+func (c *Connector) convertInstantAnswer(ctx context.Context, caller *tokens.Token, message *iso20022.Message, transaction *iso20022.Transaction, converted *instantAnswer) error {
 	status := &converted.status
 	*status = transaction.NewStatus()
 	if status.Reason = transaction.Check(); status.Reason != nil {
@@ -141,7 +141,11 @@ func (c *Connector) convertInstantAnswer(ctx context.Context, caller *tokens.Tok
 		finality.ApplyOutcome(status, found.GetOutcome())
 		return nil
 	}
-	converted.start = *found.Start
-	converted.in, err = c.convertAnswer(answer, found.Record.Transfer)
-	return err
+	// The payer chose the reservation's terms, so they must not refuse the answers to other payers.
+	if in, err := c.convertAnswer(answer, found.Record.Transfer); err != nil {
+		status.Reason = iso20022.NewReason(iso20022.ReasonNarrative, "%v", err)
+	} else {
+		converted.in, converted.start = in, *found.Start
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -158,5 +159,37 @@ func TestInstantPaymentWithoutUETRIsResubmittedAnsweredAndReturned(t *testing.T)
 		f.newConnector(0).requireStatuses(message, "ACSC")
 		group := "<OrgnlGrpInf><OrgnlMsgId>M1</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.09</OrgnlMsgNmId></OrgnlGrpInf><OrgnlEndToEndId>E1</OrgnlEndToEndId>"
 		f.newConnector(1).requireStatuses(buildReturn("R1", group, "4"), "ACSC")
+	})
+}
+
+func TestHashLockOfOnePayerBlocksNoOtherAnswer(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInstantPayments(1)
+		payer, payee := f.newConnector(0), f.newConnector(1)
+		locked := protocol.NewReservation(protocol.Transfer{
+			ID: payer.ids.DeriveTransferID(formatUETR(2)), Debit: protocol.NewAccountID(2, 0), Credit: protocol.NewAccountID(1, 0), Currency: usd, Amount: 100,
+		}, protocol.Time(time.Now().Add(time.Minute).UnixMilli()), &protocol.Hash{1})
+		plaintext := require.Value(customerdata.EncodeMessage([]byte(buildCreditTransfer(buildInstantTransaction(2, "1")))))
+		locked.Reference = require.Value(f.newConnector(2).keyring.SealReference(f.Context(), locked, plaintext))
+		require.Value(f.newClient(2).Send(f.Context(), locked))
+		payer.requireStatusesAt(withoutWait, buildCreditTransfer(buildInstantTransaction(1, "1")), "PDNG")
+		payee.requireStatuses(buildStatusReport(buildStatus(1, "<TxSts>ACCP</TxSts>"), buildStatus(2, "<TxSts>ACCP</TxSts>")), "ACSC, NARR")
+		payee.requireStatuses(buildStatusReport(buildStatus(2, "<TxSts>RJCT</TxSts>")), "RJCT MS03")
+	})
+}
+
+func TestAnyReasonOfAVoidGivesAValidReport(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInstantPayments(1)
+		payer, ledger := f.newConnector(0), f.newClient(1)
+		for number, reason := range []string{"\x00\x1b\uffff\xff</AddtlInf>]]>", strings.Repeat("é", 2000), " "} {
+			message := buildCreditTransfer(buildInstantTransaction(number, "1"))
+			payer.requireStatusesAt(withoutWait, message, "PDNG")
+			void := protocol.NewVoid(client.NewTransferID(), require.Value(ledger.GetReservation(f.Context(), protocol.TransferKey{ID: payer.ids.DeriveTransferID(formatUETR(number))})))
+			void.Reference = []byte(reason)
+			require.Value(ledger.Send(f.Context(), void))
+			payer.requireStatuses(message, "RJCT MS03")
+			payer.requireResponse("/v1/payments/"+formatUETR(number), "", http.StatusOK, "voided")
+		}
 	})
 }

@@ -93,13 +93,13 @@ type payer struct {
 	barrier        readBarrier
 	roundInterval  roundIntervalCache
 	endingReads    pending.WorkQueue
-	// auditedStartCount counts the pending transfers whose endings the audit log awaits.
-	auditedStartCount atomic.Int64
 
 	mutex sync.Mutex
 	open  map[protocol.TransferID]*payment
 	// openDebits sums the open payments from each account.
 	openDebits map[protocol.AccountID]client.Total
+	// auditedStarts has the pending transfers whose endings the audit log awaits.
+	auditedStarts map[protocol.TransferID]bool
 	// uncommitted has the admissions that wait for the next sync of the audit log.
 	uncommitted []*admission
 	commitTime  time.Time
@@ -109,6 +109,7 @@ func newPayer(lifetime context.Context, stop context.CancelFunc, c *Connector) *
 	p := &payer{
 		ledger: c.ledger, keyring: c.keyring, config: &c.config, budget: &c.budget, auditLog: c.auditLog, finder: c.finder,
 		open: make(map[protocol.TransferID]*payment), openDebits: make(map[protocol.AccountID]client.Total), outcomeQueue: outcomeQueue{maxWorkerCount: runtime.GOMAXPROCS(0)},
+		auditedStarts: make(map[protocol.TransferID]bool),
 	}
 	p.lifetime, p.stop = lifetime, stop
 	p.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -241,7 +242,8 @@ func (p *payer) finishPayment(finished *payment, result finality.Outcome) {
 	admitted, transfer := finished.admission, &finished.transfer
 	p.outcomes.WithLabelValues(string(result.Status)).Inc()
 	auditKey := getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint)
-	if p.auditLog.Finish(auditKey, result.ConvertToAudit()); result.Status.HasEnding() {
+	// A released attempt only repeats one that has its own records.
+	if isReleased := p.auditLog.Finish(auditKey, result.ConvertToAudit()); result.Status.HasEnding() && !isReleased {
 		p.auditEnding(auditKey, result)
 	}
 	p.mutex.Lock()

@@ -73,6 +73,9 @@ func (c *Connector) cancelPayment(call *call) error {
 		}
 		return record, nil
 	})
+	if err == nil && record.Result == protocol.ResultInsufficientFunds {
+		id, record, err = c.readLatestStart(call, record)
+	}
 	var started *payment
 	switch {
 	case err != nil:
@@ -93,6 +96,25 @@ func (c *Connector) cancelPayment(call *call) error {
 		return result.GetHTTPStatus(), client.MediaTypeJSON, encodeJSON(newPaymentResponse(key, id, result))
 	})
 	return nil
+}
+
+// readLatestStart returns the latest attempt of a rejected payment, which is a resubmission if it has one, without its ending.
+func (c *Connector) readLatestStart(call *call, rejected *client.TransferRecord) (protocol.TransferID, *client.TransferRecord, error) {
+	if err := c.confirmRejections(call.request.Context()); err != nil {
+		return rejected.ID, nil, err
+	}
+	ctx, cancel := call.newContext(lookup.ReadTimeout)
+	defer cancel()
+	latest, err := c.finder.ReadCurrentPayment(ctx, call.token, nil, protocol.TransferKey{Firm: c.firm, ID: rejected.ID})
+	if err == nil && latest == nil {
+		return rejected.ID, rejected, nil
+	} else if err == nil && latest.Start != nil {
+		latest.Record, err = c.finder.Tracker.ReadStart(ctx, latest.Key)
+	}
+	if err != nil {
+		return rejected.ID, nil, problems.ConvertLedgerError(err)
+	}
+	return latest.Key.ID, latest.Record, nil
 }
 
 // parseQueueTerms reads the parameters with which a message's payments may wait for funds.

@@ -70,7 +70,8 @@ func (p *payer) sendBatch(admitted *admission) {
 		payments = payments[:admitted.blockedIndex]
 	}
 	for _, sequence := range groupByDebitAccount(payments) {
-		if countOwnPayments(admitted, sequence) == len(sequence) && countSharingPayments(sequence) == len(sequence) {
+		// Only SendInOrder keeps each account's payments in one transaction when it combines several accounts.
+		if countOwnPayments(admitted, sequence) == len(sequence) && countSharingPayments(sequence) == len(sequence) && !sequence[0].needsOwnSignature() {
 			ordered = append(ordered, sequence...)
 		} else if slices.ContainsFunc(sequence, func(next *payment) bool { return next.admission == admitted }) {
 			go p.sendSequence(admitted, sequence)

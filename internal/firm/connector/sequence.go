@@ -2,8 +2,6 @@ package connector
 
 import (
 	"context"
-	"math"
-	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -69,15 +67,15 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 	for len(sequence) > 0 {
 		count, knownHeight := 1, p.ledger.MinHeight()
 		if own := sequence[:countOwnPayments(admitted, sequence)]; len(own) > 0 {
-			round := p.planRound(admitted, sequence, len(own), skippedAmount, isQueueClear)
-			if count = round.Count; count == 0 && p.finishIfDecided(p.lifetime, own[0]) {
+			var send sendFunc
+			if count, send = p.planRound(admitted, sequence, len(own), skippedAmount, isQueueClear); count == 0 && p.finishIfDecided(p.lifetime, own[0]) {
 				sequence = sequence[1:] // The balance already reflects it.
 				continue
 			} else if count == 0 {
 				p.holdPayments(admitted, sequence, skippedID)
 				return
 			}
-			p.sendRound(own, round)
+			p.sendPayments(own[:count], send)
 		}
 		for _, sent := range sequence[:count] {
 			if <-sent.done; sent.outcome.Code == client.CodeUnavailable || sent.outcome.Code == finality.CodeEarlierPaymentPending {
@@ -95,37 +93,30 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 	}
 }
 
-// planRound returns the longest round among the first maxCount payments of sequence. It is empty only if skippedAmount is not 0.
-func (p *payer) planRound(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total, isQueueClear map[protocol.Priority]bool) ordering.Round {
+// planRound returns the longest prefix of the first maxCount payments of sequence that is one transaction, or that needs no order.
+// It is empty only if skippedAmount is not 0, because an earlier payment without an outcome keeps its funds.
+func (p *payer) planRound(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total, isQueueClear map[protocol.Priority]bool) (count int, send sendFunc) {
 	transfers := make([]*protocol.Transfer, maxCount)
 	for index := range transfers {
 		transfers[index] = &sequence[index].transfer
 	}
-	planOrdered := func(funds ordering.Funds) ordering.Round {
-		var size transactionSize
-		return ordering.PlanOrderedRound(transfers, funds, func(index int) bool { return size.addPayment(sequence[index]) })
+	unorderedCount := 0
+	if skippedAmount.Int().Sign() == 0 {
+		count, unorderedCount = countSharingPayments(sequence[:maxCount]), ordering.CountLowPriorityTransfers(transfers)
 	}
-	unknownFunds := ordering.Funds{Available: math.MaxInt64, IsQueueClear: isQueueClear}
-	if skippedAmount.Int().Sign() != 0 {
-		// No payment is rejected while an earlier one has no outcome.
-		unknownFunds.Uncommitted = p.readFunds(admitted, sequence, skippedAmount).Uncommitted
-		return ordering.PlanFundedRound(transfers, unknownFunds)
+	if max(count, unorderedCount) < maxCount {
+		funds := ordering.Funds{Uncommitted: p.readUncommittedFunds(admitted, sequence, skippedAmount), IsQueueClear: isQueueClear}
+		unorderedCount = max(unorderedCount, ordering.CountFundedTransfers(transfers, funds))
 	}
-	if round := planOrdered(unknownFunds); round.Count == maxCount {
-		return round
+	if unorderedCount > count {
+		return unorderedCount, p.ledger.SendAll
 	}
-	funds := p.readFunds(admitted, sequence, skippedAmount)
-	funds.IsQueueClear = isQueueClear
-	ordered, funded := planOrdered(funds), ordering.PlanFundedRound(transfers, funds)
-	if funded.Count > ordered.Count {
-		return funded
-	}
-	return ordered
+	return count, p.ledger.SendInOrder
 }
 
-// readFunds takes this connector's other open payments from the account of sequence, and skippedAmount, as committed. If the account
-// cannot be read, the result covers no payment, and excludes none.
-func (p *payer) readFunds(admitted *admission, sequence []*payment, skippedAmount client.Total) ordering.Funds {
+// readUncommittedFunds takes this connector's other open payments from the account of sequence, and skippedAmount, as committed.
+// It returns 0 if the account cannot be read.
+func (p *payer) readUncommittedFunds(admitted *admission, sequence []*payment, skippedAmount client.Total) protocol.Amount {
 	debit := sequence[0].transfer.Debit
 	ctx, cancel := context.WithTimeout(p.lifetime, balanceReadTimeout)
 	defer cancel()
@@ -135,33 +126,16 @@ func (p *payer) readFunds(admitted *admission, sequence []*payment, skippedAmoun
 	p.mutex.Unlock()
 	account, err := p.ledger.GetAccount(ctx, debit)
 	if err != nil {
-		return ordering.Funds{Available: math.MaxInt64}
+		return 0
 	}
 	for _, next := range sequence {
 		if next.admission == admitted {
 			committed = committed.Add(-next.transfer.Amount)
 		}
 	}
-	funds := ordering.Funds{Available: computeAvailable(account)}
-	shortfall := committed.Add(-funds.Available).Int()
-	if shortfall.Add(shortfall, skippedAmount.Int()).Sign() < 0 {
-		funds.Uncommitted = protocol.Amount(-shortfall.Int64())
+	shortfall := committed.Add(-computeAvailable(account)).Int()
+	if shortfall.Add(shortfall, skippedAmount.Int()).Sign() >= 0 {
+		return 0
 	}
-	return funds
-}
-
-// sendRound returns once the payments of round, which is a prefix of sequence, are finished.
-func (p *payer) sendRound(sequence []*payment, round ordering.Round) {
-	var ordered, others []*payment
-	for index, isOrdered := range round.IsOrdered {
-		if isOrdered {
-			ordered = append(ordered, sequence[index])
-		} else {
-			others = append(others, sequence[index])
-		}
-	}
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	sender.Go(func() { p.sendPayments(others, p.ledger.SendAll) })
-	p.sendPayments(ordered, p.ledger.SendInOrder)
+	return protocol.Amount(-shortfall.Int64())
 }

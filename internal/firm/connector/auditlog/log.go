@@ -64,7 +64,7 @@ type Key struct {
 	Fingerprint protocol.Hash       `json:"fingerprint,omitzero"`
 }
 
-// Payment is the content of an accepted payment.
+// Payment is the content of an accepted payment, and reports whether that has released its charge.
 type Payment struct {
 	Kind     protocol.TransferKind `json:"kind,omitzero"`
 	Debit    *protocol.AccountID   `json:"debit_account,omitzero"`
@@ -292,12 +292,13 @@ func (l *Log) Accept(records []Record, dailyLimits map[protocol.Currency]protoco
 }
 
 // Finish records the outcome of an accepted payment.
-func (l *Log) Finish(key Key, outcome Outcome) {
+func (l *Log) Finish(key Key, outcome Outcome) (isReleased bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	record := Record{Time: l.advanceDay(), Event: EventFinished, Key: key, Outcome: outcome}
 	record.IsReleased = l.totals.shouldRelease(key, &outcome)
 	l.appendRecord(&record)
+	return record.IsReleased
 }
 
 // End records the ending of a pending transfer, which has moved settledAmount. The rest no longer counts against the daily total.

@@ -24,7 +24,6 @@ func (a *account) executeTransfers(transfers []*protocol.Transfer) {
 
 func TestRoundsInAnyOrderGiveTheResultsOfTheSequence(t *testing.T) {
 	const transferCount, transactionLength, seedCount = 5000, 60, 100
-	var roundCounts []int
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		sequence, total := make([]*protocol.Transfer, transferCount), protocol.Amount(0)
@@ -33,34 +32,25 @@ func TestRoundsInAnyOrderGiveTheResultsOfTheSequence(t *testing.T) {
 			total += sequence[index].Amount
 		}
 		expected, actual := &account{total / 5, map[*protocol.Transfer]bool{}}, &account{total / 5, map[*protocol.Transfer]bool{}}
-		expected.executeTransfers(sequence)
-		roundCount := 0
-		for rest := sequence; len(rest) > 0; roundCount++ {
-			funds, length := Funds{Available: actual.balance, Uncommitted: actual.balance}, 0
-			round := PlanOrderedRound(rest, funds, func(int) bool { length++; return length <= transactionLength })
-			if funded := PlanFundedRound(rest, funds); funded.Count > round.Count {
-				round = funded
+		for rest := sequence; len(rest) > 0; {
+			count := min(transactionLength, len(rest))
+			transactions := [][]*protocol.Transfer{rest[:count]}
+			if fundedCount := CountFundedTransfers(rest, Funds{Uncommitted: actual.balance}); fundedCount > count {
+				count, transactions = fundedCount, slices.Collect(slices.Chunk(rest[:fundedCount], 1))
 			}
-			transactions := make([][]*protocol.Transfer, 1)
-			for index, isOrdered := range round.IsOrdered {
-				if isOrdered {
-					transactions[0] = append(transactions[0], rest[index])
-				} else {
-					transactions = append(transactions, rest[index:index+1])
-				}
-			}
+			// Funds arrive between the read of the balance and the round's block.
+			arrivingAmount := protocol.Amount(random.Int64N(int64(total/200)) * random.Int64N(2))
+			expected.balance, actual.balance = expected.balance+arrivingAmount, actual.balance+arrivingAmount
+			expected.executeTransfers(rest[:count])
 			for _, index := range random.Perm(len(transactions)) {
 				actual.executeTransfers(transactions[index])
 			}
-			rest = rest[round.Count:]
+			rest = rest[count:]
 		}
 		if index := slices.IndexFunc(sequence, func(transfer *protocol.Transfer) bool {
 			return actual.isSettled[transfer] != expected.isSettled[transfer]
 		}); index >= 0 {
 			t.Fatalf("seed %d: transfer %d has another result than in the sequence", seed, index)
 		}
-		roundCounts = append(roundCounts, roundCount)
 	}
-	slices.Sort(roundCounts)
-	t.Logf("the rounds are %d to %d, and the median is %d", roundCounts[0], roundCounts[seedCount-1], roundCounts[seedCount/2])
 }
