@@ -11,7 +11,7 @@
 | Which queues a block examines | Those that changed, and those credited up to their wake balance. Each firm has its own list | Examining every credited account makes plain traffic pay for blocked queues. "Covers the first payment" misses a credit that only completes an offset; the least deficit of the last examination does not |
 | All other causes, such as a resumed firm | A sweep of 64 accounts in every 32nd block, and after each change of the registry | A list of the payments to each payee would be a third row for each |
 | Overflow | Amounts up to 2^50, and no settlement for a balance beyond 2^61 | If a candidate's admission depended on its payee's sum, one huge unfunded payment could block all others to that payee |
-| The payee's feed | The payer's original as a plain transfer, with its reference | A payee does not opt in, so a new kind would let any firm break its readers. The price is that this read may need the archive |
+| The payee's feed | The payer's original as a plain transfer, with its reference | A payee does not opt in, so a new kind would let any firm break its readers. So a payment waits for at most 24 hours, one less than a validator keeps its block by default. With 31 days, any payer could stop its payee's feed during an archive outage |
 | A settlement's rows | One with its content and one with its balances | With the content in the original, every proof of the block would need the archive |
 
 ## Order: strict queues gridlock
@@ -63,8 +63,13 @@ A whole validator at 8,000 transfers/s took 21.5 to 29.7 µs for a transfer with
 - **The check of revoked keys can pass the same tombstones in every block.** A listing that passes 32,768 now starts a full merge, which also covers releases and the API's lists.
 - **The seeded model caught 18 of 25 mutations,** and single tests six more. The choice of the unordered payment to leave out has its own test now.
 
+- **One firm could stop the offsetting of all others.** Its 128 ready accounts and their payees filled the 256 payers in the first turn, so a cycle of five other firms never settled. Turns and payers are now shared among firms.
+  With 20,000 accounts, the benchmark's median was 12 to 14 ms before, 24 ms without any limit on payers, and 16 ms with an equal share for each firm; two alternating runs each. The other workloads have at most one account for each firm.
+- **An examination replaced the wake balance of a payer that it had not read** by the highest one, so a sufficient credit then settled nothing until the sweep. A payer now keeps the lower one.
+- **A failed read of a queue's length was ignored,** so that validator let a payment pass its queue. A test now fails each read of the model's blocks in turn.
+
 ## Known weak points
 
 - A block takes 128 ready accounts. A firm that queues on 63,000 accounts at once delays its own settlements by up to 500 blocks, and its sweep takes 1,000 turns. Empty queues leave the sweep list as slowly.
-- The 1,024 payments are shared, so busy queues make the examination of the others shallower. Deep urgent queues can stay in a gridlock until their deadlines.
+- The 1,024 payments are shared among firms, so busy ones make the examination of the others shallower. A firm that knows another's accounts with queues can direct that firm's share to them. Deep urgent queues can stay in a gridlock until their deadlines.
 - A block full of pending transfers takes more memory than one of plain transfers, which the documented bound assumes.

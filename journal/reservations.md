@@ -61,6 +61,5 @@ A throwaway program drove a development network of four validators, with 250 ms 
 3. **The lab's workload and checker, and the promise check,** and so every test under faults: a halt across deadlines, and a post that races its deadline or a void on a network.
 4. **A metric** of open and overdue reservations.
 5. **Known weak points.**
-   - A reservation costs 2 of an allowance, but the stages of an allowance are still one block of entries apart. A firm far over its burst can cross two stages in one block.
    - A listing passes tombstones until the full merge that it starts has ended ([queues.md](queues.md#wrong-guesses)).
    - Between scrubs, a wrong row of a reservation with a valid checksum is served. A block whose result depends on it differs from its header, which rebuilds the index.

@@ -16,7 +16,10 @@ import (
 // Limits of pending transfers. They are consensus rules.
 const (
 	// MaxPendingMillis bounds the time from a pending transfer's block to its deadline.
-	MaxPendingMillis = 31 * 24 * 60 * 60 * 1000
+	MaxPendingMillis = 31 * MaxQueuedMillis
+	// MaxQueuedMillis replaces it for a queued payment. The feeds read that when it settles, so it must be among the blocks that a
+	// validator keeps by default. Otherwise any payer could make its payee's feed depend on the archive.
+	MaxQueuedMillis = 24 * 60 * 60 * 1000
 	// MaxFirmReservations bounds the open reservations of one payer, and also its queued payments.
 	MaxFirmReservations = 1 << 20
 	// MaxLedgerEntries bounds the entries that the ledger itself writes in one block. They are a part of the block's entry limit.
@@ -68,6 +71,14 @@ func (k TransferKind) IsLedgerEnding() bool {
 
 // GetDeadline returns the last ledger time at which a reservation or queueable transfer can settle, and 0 for any other.
 func (t *Transfer) GetDeadline() Time { return cmp.Or(t.ReserveUntil, t.QueueUntil) }
+
+// GetMaxPendingMillis returns the longest time from the block of a reservation or queueable transfer to its deadline.
+func (k TransferKind) GetMaxPendingMillis() Time {
+	if k == TransferQueueable {
+		return MaxQueuedMillis
+	}
+	return MaxPendingMillis
+}
 
 // GetPaymentKey returns the key under which the payer started the payment that t is, or that t ends. t must debit a firm's account.
 func (t *Transfer) GetPaymentKey() TransferKey {

@@ -28,7 +28,7 @@ func newQueueSendCommand() *cobra.Command {
 		Use:   "send",
 		Short: "Settle a payment at once, or else queue it",
 		Long: `Settle a payment at once, or else queue it. The ledger settles a queued payment when funds arrive, or together
-with payments that offset it. After the deadline, which is in ledger time and at most 31 days ahead, it times out.
+with payments that offset it. After the deadline, which is in ledger time and at most 24 hours ahead, it times out.
 The status queued means that no money has moved yet; 'dovetail queue wait' shows the end.
 
 ` + pendingExitStatuses,

@@ -17,7 +17,7 @@ func (l *reservationLoad) queuePayments(count int) {
 	l.commitQueued(count, func(int) protocol.Transfer {
 		payment := l.generateTransfer()
 		payment.Amount = protocol.MaxQueuedAmount - protocol.Amount(l.Random.Uint64N(uint64(protocol.MaxQueuedAmount/2)))
-		return protocol.NewQueueable(payment, ledgertest.GetTimestamp(1_000_000), protocol.PriorityNormal)
+		return protocol.NewQueueable(payment, ledgertest.GetTimestamp(80_000), protocol.PriorityNormal)
 	})
 }
 
@@ -58,7 +58,7 @@ func BenchmarkOffsetting(b *testing.B) {
 				if !workload.isSettling {
 					amount, payee = amount-protocol.Amount(l.Random.Uint64N(uint64(amount/2))), payee+l.Random.Uint64N(workload.accountCount-1)
 				}
-				payment := l.NewQueueable(getAccount(payer), getAccount(payee), amount, workload.priority, 1_000_000)
+				payment := l.NewQueueable(getAccount(payer), getAccount(payee), amount, workload.priority, 80_000)
 				_, _ = l.Source.Read(payment.ID[:])
 				return payment
 			}

@@ -71,7 +71,7 @@ func (x *blockRun) planPendingStep(entry *Entry, stored *EntryState, later Overl
 		step.queueLengths = queue.getLengths()
 	}
 	if !transfer.Kind.IsSignedEnding() {
-		return step, nil
+		return step, err
 	}
 	if value, isChanged := later.FindStateValue(step.hash, key); isChanged {
 		step.stored, err = decodePending(statetable.Row{Key: key, Value: value})
@@ -106,7 +106,7 @@ func (w *balanceWriter) applyStart(plan *entryPlan) protocol.Result {
 		return plan.result
 	case transfer.GetDeadline() < w.timestamp:
 		return protocol.ResultDeadlinePassed
-	case transfer.GetDeadline()-w.timestamp > protocol.MaxPendingMillis:
+	case transfer.GetDeadline()-w.timestamp > transfer.Kind.GetMaxPendingMillis():
 		return protocol.ResultDeadlineTooLate
 	}
 	class := getPendingClass(transfer.Kind)

@@ -17,7 +17,7 @@ import (
 type queueLimits struct {
 	// listedCounts are the accounts that it takes from the firms' lists of each kind.
 	listedCounts [accountListCount]int
-	// accountCount includes the payees whose queues it adds.
+	// accountCount includes the payees whose queues it adds. Each firm can exceed it up to an equal share of it.
 	accountCount, paymentCount int
 }
 
@@ -63,7 +63,7 @@ func (x *blockRun) settleQueues() error {
 		}
 		accounts = append(accounts, swept...)
 	}
-	e := &examination{queueStore: s, participants: make(map[protocol.AccountID]*participant)}
+	e := newExamination(s)
 	for _, account := range accounts {
 		e.addPayer(account)
 	}
@@ -164,7 +164,27 @@ type examination struct {
 	*queueStore
 	participants map[protocol.AccountID]*participant
 	payers       []*participant
+	readers      []firmReader // by firm
 	candidates   []*candidate
+	// queueingFirmCount is the number of firms that have a queued payment.
+	queueingFirmCount int
+}
+
+// firmReader is one firm's share of an examination.
+type firmReader struct {
+	// payers are those with unread payments.
+	payers                []*participant
+	payerCount, readCount int
+}
+
+func newExamination(s *queueStore) *examination {
+	e := &examination{queueStore: s, participants: make(map[protocol.AccountID]*participant), readers: make([]firmReader, len(s.firms))}
+	for firm := range protocol.FirmID(len(s.firms)) {
+		if s.hasOutgoing(ClassQueued, firm) {
+			e.queueingFirmCount++
+		}
+	}
+	return e
 }
 
 func (e *examination) obtainParticipant(account protocol.AccountID) *participant {
@@ -182,13 +202,18 @@ func (e *examination) obtainParticipant(account protocol.AccountID) *participant
 
 // addPayer adds the queue of account, unless that is empty or there is no room.
 func (e *examination) addPayer(account protocol.AccountID) {
-	if len(e.payers) >= e.queueLimits.accountCount || !e.hasOutgoing(ClassQueued, account.Firm()) || e.obtainQueue(account).isEmpty() {
+	if !e.hasOutgoing(ClassQueued, account.Firm()) {
+		return
+	}
+	reader, limit := &e.readers[account.Firm()], e.queueLimits.accountCount
+	if len(e.payers) >= limit && reader.payerCount*e.queueingFirmCount >= limit || e.obtainQueue(account).isEmpty() {
 		return
 	}
 	payer := e.obtainParticipant(account)
 	if payer.isPayer {
 		return
 	}
+	reader.payerCount++
 	if payer.isPayer, e.payers = true, append(e.payers, payer); !payer.canSettle {
 		return
 	}
@@ -197,26 +222,18 @@ func (e *examination) addPayer(account protocol.AccountID) {
 			payer.unread = append(payer.unread, list)
 		}
 	}
+	reader.payers = append(reader.payers, payer)
 	unreserved, creditLimit := payer.balance-e.readReservedAmount(account), e.Registry.GetCreditLimit(account, e.Registry.FindAccountRange(account))
 	payer.funds = min(max(unreserved+min(creditLimit, math.MaxInt64-max(unreserved, 0)), -maxQueueBalance), maxQueueBalance)
 }
 
-// loadCandidates reads the payers' queues in turns. A turn has the next payment of each payer of which the fewest have been read, so a
-// new payer catches up first, and deep queues do not hide a long cycle.
+// loadCandidates reads the payers' queues in turns. The first has one payment of each listed account.
 func (e *examination) loadCandidates() {
-	var turn []*participant
+	turn := slices.DeleteFunc(slices.Clone(e.payers), func(payer *participant) bool { return len(payer.unread) == 0 })
 	var keys []statetable.Key
-	for remainingCount := e.queueLimits.paymentCount; remainingCount > 0; remainingCount -= len(turn) {
-		turn, keys = turn[:0], keys[:0]
-		for _, payer := range e.payers {
-			switch {
-			case len(payer.unread) == 0:
-			case len(turn) == 0 || payer.readCount < turn[0].readCount:
-				turn = append(turn[:0], payer)
-			case payer.readCount == turn[0].readCount && len(turn) < remainingCount:
-				turn = append(turn, payer)
-			}
-		}
+	for remainingCount := e.queueLimits.paymentCount; remainingCount > 0; turn = e.appendNextTurn(turn[:0]) {
+		turn, keys = turn[:min(len(turn), remainingCount)], keys[:0]
+		remainingCount -= len(turn)
 		for _, payer := range turn {
 			keys = append(keys, getQueuedKey(payer.id, payer.unread[0].first))
 		}
@@ -230,12 +247,33 @@ func (e *examination) loadCandidates() {
 	}
 }
 
+// appendNextTurn appends one payer of each firm of which the fewest payments have been read, so no firm can use up another's share. It is
+// the firm's payer with the fewest, so a new one catches up first, and deep queues do not hide a long cycle.
+func (e *examination) appendNextTurn(turn []*participant) []*participant {
+	lowestCount := math.MaxInt
+	for _, reader := range e.readers {
+		if len(reader.payers) > 0 {
+			lowestCount = min(lowestCount, reader.readCount)
+		}
+	}
+	for offset := range e.readers {
+		if reader := &e.readers[e.getFirmInTurn(offset)]; len(reader.payers) > 0 && reader.readCount == lowestCount {
+			turn = append(turn, slices.MinFunc(reader.payers, func(left, right *participant) int { return left.readCount - right.readCount }))
+		}
+	}
+	return turn
+}
+
 // addCandidate takes the first unread payment of payer. One that cannot settle whatever the funds does not hold back those behind it.
 func (e *examination) addCandidate(payer *participant, payment *PendingTransfer) {
-	list := &payer.unread[0]
+	list, reader := &payer.unread[0], &e.readers[payer.id.Firm()]
 	payer.readCount++
+	reader.readCount++
 	if list.first, list.count = payment.Queue.next, list.count-1; list.count == 0 {
 		payer.unread = payer.unread[1:]
+	}
+	if len(payer.unread) == 0 {
+		reader.payers = slices.DeleteFunc(reader.payers, func(other *participant) bool { return other == payer })
 	}
 	if payee := e.obtainParticipant(payment.Credit); payee.canSettle && payment.Deadline >= e.Timestamp && e.hasCurrentSigner(payment) {
 		e.candidates = append(e.candidates, &candidate{
@@ -248,10 +286,11 @@ func (e *examination) addCandidate(payer *participant, payment *PendingTransfer)
 
 // settlePayments writes the settlements of selected, and decides when each queue that it concerns is examined next.
 func (e *examination) settlePayments(selected []*PendingTransfer) {
-	// 0 stands for no row. A lower wake balance only costs an examination.
+	// 0 stands for no row. A lower wake balance only costs an examination, and the one that gave it may have read more than this one.
 	for _, payer := range e.payers {
 		if queue := e.obtainQueue(payer.id); !queue.isListed[listReady] {
-			queue.wakeBalance = cmp.Or(payer.balance+min(payer.shortfall, math.MaxInt64-max(payer.balance, 0)), -1)
+			needed := cmp.Or(payer.balance+min(payer.shortfall, math.MaxInt64-max(payer.balance, 0)), -1)
+			queue.wakeBalance = min(needed, cmp.Or(queue.wakeBalance, needed))
 		}
 	}
 	endings := make([]ledgerEnding, len(selected))

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
@@ -315,5 +317,53 @@ func TestOnlyUrgentPaymentsKeepTheirOrderInADeepQueue(t *testing.T) {
 		}
 		f.requireBlock("queued", f.buildQueueable("small", payer, payee, 1, priority))
 		f.requireBlock(expected, f.buildQueueable("", payer, payee, 5000, priority), f.buildQueueable("", payer, payee, 1, priority))
+	}
+}
+
+func TestAccountWhoseQueueAnExaminationDoesNotReachKeepsItsWakeBalance(t *testing.T) {
+	f := newQueueFixture(t)
+	f.executor.SetQueueLimits(9, 9, 1)
+	f.requireBlock("queued", f.buildQueueable("a", payer, payee, 1100, normal))
+	f.requireBlock("queued", f.buildQueueable("", thirdAccount, payer, 5000, normal))
+	f.requireBlock("settled a:settled", f.buildPlain(payee, payer, 100))
+}
+
+func TestQueuesOnManyAccountsOfOneFirmDoNotHideTheCycleOfOthers(t *testing.T) {
+	f := newQueueFixture(t)
+	const floodAccountCount = 400
+	getFloodAccount := func(index uint64) protocol.AccountID { return ledgertest.NewAccount(0, 1<<40+index%floodAccountCount) }
+	f.requireBlock("settled", f.BuildAdministration(0, protocol.Action{Type: protocol.ActionOpenAccounts, Account: getFloodAccount(0), Count: floodAccountCount, Currency: ledgertest.Dollar}))
+	buildFlood := func() *protocol.Transaction {
+		var flood []protocol.Transfer
+		for index := range uint64(floodAccountCount) {
+			flood = append(flood, f.NewQueueable(getFloodAccount(index), getFloodAccount(index+floodAccountCount/2), protocol.Amount(1+index), urgent, 999))
+		}
+		return f.BuildPayment(flood...)
+	}
+	cycle := []protocol.AccountID{payer, payee, thirdAccount, ledgertest.NewAccount(4, 0), ledgertest.NewAccount(5, 0)}
+	for index, account := range cycle {
+		outcomes := f.describeOutcomes(f.CommitBlock(f.BuildBatch(buildFlood(), f.buildQueueable("cycle", account, cycle[(index+1)%len(cycle)], 5000, normal))))
+		if count := strings.Count(outcomes, "cycle:settled"); count != (index+1)/len(cycle)*len(cycle) {
+			t.Fatalf("the block with payment %d of a cycle of %d settles %d of them", index+1, len(cycle), count)
+		}
+	}
+}
+
+func TestQueuedPaymentEndsBeforeItsBlockIsArchivedByDefault(t *testing.T) {
+	f := newQueueFixture(t)
+	buildPayment := func(duration time.Duration) *protocol.Transaction {
+		deadline := ledgertest.GetTimestamp(1) + protocol.Time(duration.Milliseconds())
+		return f.BuildPayment(protocol.NewQueueable(f.NewTransfer(payer, payee, 5000), deadline, normal))
+	}
+	f.requireBlock("queued deadline_too_late deadline_too_late",
+		buildPayment(24*time.Hour), buildPayment(24*time.Hour+time.Millisecond), buildPayment(archive.DefaultLocalBlocks*protocol.DefaultRoundInterval))
+}
+
+func TestFullBlockOfQueuedPaymentsCrossesOneStageOfAnAllowance(t *testing.T) {
+	f := newQueueFixture(t)
+	bucket := f.GetAllowances().Get(registry.AllowanceKey{Firm: 1})
+	blockCost := f.Head().Registry.GetMaxEntries(0) * protocol.TransferQueueable.GetAllowanceCost()
+	if bucket.WithCost(int(bucket.Burst) - 1 + blockCost).IsExhausted(execution.StageBatching) {
+		t.Errorf("a bucket that passes the submission is refused by batchers after a block that costs %d", blockCost)
 	}
 }

@@ -112,7 +112,7 @@ func (m *PendingModel) checkDebit(transfer *protocol.Transfer) protocol.Result {
 		return protocol.ResultFirmSuspended
 	case (isQueueable || transfer.Kind == protocol.TransferReservation) && transfer.GetDeadline() < m.timestamp:
 		return protocol.ResultDeadlinePassed
-	case transfer.GetDeadline() > m.timestamp+protocol.MaxPendingMillis:
+	case transfer.GetDeadline() > m.timestamp+protocol.MaxPendingMillis || isQueueable && transfer.GetDeadline() > m.timestamp+protocol.MaxQueuedMillis:
 		return protocol.ResultDeadlineTooLate
 	case (isQueued || transfer.Kind == protocol.TransferReservation) && len(m.listOutgoing(transfer.Debit.Firm(), isQueued)) >= m.FirmLimit:
 		return protocol.ResultLimitExceeded
