@@ -5,6 +5,8 @@ import { formatKey, getFirm, INITIAL_BALANCE, type Position } from './history.js
 import { PENDING_ACCOUNTS, type LedgerBlock, type LedgerEntry } from './pending-history.js';
 
 const PRIORITY_RANKS = { urgent: 0, normal: 1, low: 2 };
+/** An account's normal payments precede none while it has more of them. */
+const MAX_ORDERED_PAYMENTS = 32;
 
 export interface Funds {
   balance: bigint;
@@ -34,10 +36,9 @@ function getDeadline({ reserve_until_ms: reserveUntilMs, queue_until_ms: queueUn
   return reserveUntilMs ?? queueUntilMs ?? Infinity;
 }
 
-function precedes(first: PendingTransfer, second: PendingTransfer): boolean {
+function isEarlierInQueue(first: PendingTransfer, second: PendingTransfer): boolean {
   const [firstRank = 0, secondRank = 0] = [first, second].map(({ transfer }) => PRIORITY_RANKS[transfer.priority ?? 'normal']);
-  const isEarlier = (firstRank - secondRank || comparePositions(first.position, second.position)) < 0;
-  return isEarlier && first.transfer.priority !== 'low' && first.transfer.debit_account === second.transfer.debit_account;
+  return (firstRank - secondRank || comparePositions(first.position, second.position)) < 0;
 }
 
 export class PendingModel {
@@ -84,7 +85,7 @@ export class PendingModel {
       if (this.#getAvailable(account) < 0n) this.violations.push(`${account} has ${this.#getAvailable(account)} available after block ${height}`);
     }
     for (const pending of settled) {
-      if (this.#isPreceded(pending)) this.violations.push(`${getPendingKey(pending.transfer)} settled in block ${height} before a payment that precedes it`);
+      if (this.#isPreceded(pending, settled)) this.violations.push(`${getPendingKey(pending.transfer)} settled in block ${height} before a payment that precedes it`);
     }
     for (const pending of this.#open) {
       const { transfer } = pending;
@@ -151,8 +152,10 @@ export class PendingModel {
     return BigInt(transfer.amount) <= this.#getAvailable(transfer.debit_account);
   }
 
-  #isPreceded(pending: PendingTransfer): boolean {
-    for (const other of this.#open) if (other.transfer.kind === 'queueable' && precedes(other, pending)) return true;
-    return false;
+  /** `settled` has the payments that were queued together with the open ones. */
+  #isPreceded(pending: PendingTransfer, settled: readonly PendingTransfer[] = []): boolean {
+    const queue = [...this.#open, ...settled].filter(({ transfer }) => transfer.kind === 'queueable' && transfer.debit_account === pending.transfer.debit_account);
+    const isNormalOrdered = queue.filter(({ transfer }) => transfer.priority === undefined).length <= MAX_ORDERED_PAYMENTS;
+    return queue.some((other) => !other.ending && (other.transfer.priority === 'urgent' || (other.transfer.priority === undefined && isNormalOrdered)) && isEarlierInQueue(other, pending));
   }
 }

@@ -29,6 +29,7 @@ const (
 	PromiseReturns           Promise = "returns_within_original"
 	PromiseGroups            Promise = "groups_are_atomic"
 	PromiseFunding           Promise = "funding_within_limits"
+	PromisePending           Promise = "pending_ends_once"
 	PromiseExpiry            Promise = "expiry_is_final"
 	PromiseSignature         Promise = "signature_required"
 	PromiseHonestVotes       Promise = "no_conflicting_votes"

@@ -54,7 +54,7 @@ func (c *Checker) checkEntries() {
 	c.unanswered.sortRanges()
 	identity := c.Plan.BuildIdentity(c.StartTime)
 	slices.SortFunc(c.balances, func(a, b balanceRead) int { return cmp.Compare(a.height, b.height) })
-	ledger := &replay{checker: c, changes: make(map[protocol.AccountID]protocol.Amount), reads: c.balances, settlementState: newSettlementState()}
+	ledger := &replay{checker: c, changes: make(map[protocol.AccountID]protocol.Amount), reads: c.balances, settlementState: newSettlementState(), pendingState: newPendingState()}
 	isReplayExact := true
 	windowLength := 4 * runtime.GOMAXPROCS(0) // bounds the memory of a long run
 	for first := 0; first < len(c.Chain); first += windowLength {
@@ -133,6 +133,14 @@ func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryRefe
 			continue
 		case reference.source < 0:
 			operation := c.operations[-reference.source-1]
+			if ending := operation.LedgerEnding; ending != nil {
+				// The replay reads each recorded entry from a transaction, and this one never expires.
+				unsigned := &protocol.Transaction{Firm: ending.Debit.Firm(), Expiry: math.MaxInt64, Transfers: []protocol.Transfer{*ending}}
+				block.payments[index].recorded = &recordedEntry{transaction: unsigned, result: operation.Result}
+				salt := protocol.DeriveLedgerSalt(network, c.Plan.Genesis.State.Salt, operation.Position)
+				leaves[index] = protocol.HashEntry(network, salt, protocol.HashTransfer(network, unsigned.Firm, ending), operation.Result)
+				continue
+			}
 			if transaction, block.err = protocol.ParseTransaction(network, operation.Encoded); block.err != nil {
 				return block
 			}
@@ -171,6 +179,7 @@ func (c *Checker) rebuildBlock(builder *workload.Builder, references []entryRefe
 // replay is a model ledger in which only the settlement agent creates and destroys money.
 type replay struct {
 	settlementState
+	pendingState
 	checker *Checker
 	changes map[protocol.AccountID]protocol.Amount
 	reads   []balanceRead // not yet compared, by height
@@ -200,6 +209,7 @@ func (r *replay) applyBlock(height uint32, payments []payment) {
 			r.changes[payment.credit] += payment.amount
 		}
 	}
+	r.checkPendingAfterBlock(height, payments)
 	for ; len(r.reads) > 0 && r.reads[0].height == height; r.reads = r.reads[1:] {
 		if read := r.reads[0]; read.balance != r.getBalance(read.account) {
 			r.checker.reportViolation(PromiseMoney, "validator %d showed balance %d for %s at height %d, expected %d", read.validator, read.balance, read.account, height, r.getBalance(read.account))

@@ -61,11 +61,16 @@ func (r *replay) applyRecorded(height uint32, payments []payment, index int) {
 		} else if transfer.Amount > agent.MaxAmount || r.agentTotals[day]+transfer.Amount > agent.DailyLimit {
 			expected = protocol.ResultAgentLimitExceeded
 		}
+	default:
+		if transfer.Kind != protocol.TransferPlain {
+			promise, expected = PromisePending, r.predictPending(transfer, timestamp)
+			r.applyPending(transfer, entry.result)
+		}
 	}
 	if entry.result != expected {
 		c.reportViolation(promise, "%s transfer %s of %d is %s at height %d, expected %s", transfer.Kind, key.ID, transfer.Amount, entry.result, height, expected)
 	}
-	if r.usedKeys[key] {
+	if r.usedKeys[key] && !transfer.Kind.IsLedgerEnding() {
 		c.reportViolation(promise, "ID %s of firm %d takes a second position at height %d", key.ID, key.Firm, height)
 	}
 	if timestamp > entry.transaction.Expiry {
@@ -81,14 +86,14 @@ func (r *replay) applyRecorded(height uint32, payments []payment, index int) {
 		r.returnable[key] = transfer.Amount
 	case protocol.TransferReturn:
 		r.returnable[original] -= transfer.Amount
-	default:
+	case protocol.TransferFunding, protocol.TransferDefunding:
 		r.agentTotals[day] += transfer.Amount
 	}
 }
 
-// predictDebit returns the result that the debit account's balance, plus change, gives transfer.
+// predictDebit returns the result that the debit account's unreserved balance, plus change, gives transfer.
 func (r *replay) predictDebit(transfer *protocol.Transfer, change protocol.Amount) protocol.Result {
-	if transfer.Kind != protocol.TransferFunding && r.getBalance(transfer.Debit)+change < transfer.Amount {
+	if transfer.Kind != protocol.TransferFunding && r.getBalance(transfer.Debit)-r.reserved[transfer.Debit]+change < transfer.Amount {
 		return protocol.ResultInsufficientFunds
 	}
 	return protocol.ResultSettled

@@ -21,6 +21,9 @@ func (r *recording) parseOperation(operation *history.Operation) *protocol.Trans
 // findOperation returns the first recorded entry of kind with result.
 func (r *recording) findOperation(kind protocol.TransferKind, result protocol.Result) history.Operation {
 	return r.Operations[slices.IndexFunc(r.Operations, func(operation history.Operation) bool {
+		if operation.LedgerEnding != nil {
+			return operation.Result == result && operation.LedgerEnding.Kind == kind
+		}
 		transfers := r.parseOperation(&operation).Transfers
 		return operation.Result == result && len(transfers) > 0 && transfers[operation.EntryIndex].Kind == kind
 	})]
@@ -81,6 +84,12 @@ var settlementDefects = []struct {
 	}},
 	{checker.PromiseFunding, "second position", func(r *recording) {
 		r.replaceTransaction(protocol.TransferFunding, func(transaction *protocol.Transaction) { transaction.Transfers[2].ID = transaction.Transfers[1].ID })
+	}},
+	{checker.PromisePending, "expected unknown_reservation", func(r *recording) { r.changeResult(protocol.TransferPost, protocol.ResultUnknownReservation) }},
+	{checker.PromisePending, "expected queued", func(r *recording) { r.changeResult(protocol.TransferQueueable, protocol.ResultQueued) }},
+	{checker.PromisePending, "past its deadline", func(r *recording) {
+		index := slices.IndexFunc(r.Operations, func(operation history.Operation) bool { return operation.Result == protocol.ResultTimedOut })
+		r.Operations[index].Result = protocol.ResultInsufficientFunds
 	}},
 }
 

@@ -101,8 +101,10 @@ type Read struct {
 type Operation struct {
 	Encoded    []byte
 	EntryIndex int
-	Position   protocol.Position
-	Result     protocol.Result
+	// LedgerEnding replaces Encoded for an entry that the ledger wrote.
+	LedgerEnding *protocol.Transfer
+	Position     protocol.Position
+	Result       protocol.Result
 }
 
 // SignedTransfer has what the checker cannot derive of a transfer that a connector encrypted and signed.

@@ -24,26 +24,33 @@ type settlementCase struct {
 	first, second int // firms
 }
 
+type probeFunc func(*settlementCase, context.Context) error
+
 // RunSettlements runs the cases of load.settlements_per_s, and returns once each has its outcomes. The plan's
 // settlement agent must have been appointed.
 func (d *Driver) RunSettlements(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	probes := []func(*settlementCase, context.Context) error{(*settlementCase).probeReturns, (*settlementCase).probeGroups, (*settlementCase).probeFunding}
+	probes := []probeFunc{(*settlementCase).probeReturns, (*settlementCase).probeGroups, (*settlementCase).probeFunding}
+	pendingProbes := []probeFunc{(*settlementCase).probeReservation, (*settlementCase).probeQueue}
 	seed, firmCount := d.plan.Scenario.DeriveSeed("settlements"), len(d.plan.Secrets.Firms)
 	for index := range d.plan.Workload.CountSettlementCases(d.plan.Schedule.End) {
 		if !d.clock.SleepUntil(ctx, time.Duration(float64(index)/d.plan.Scenario.Load.SettlementsPerSecond*float64(time.Second))) {
 			return
 		}
-		binary.BigEndian.PutUint32(seed[:], uint32(index))
-		c := &settlementCase{driver: d, source: rand.NewChaCha8(seed)}
-		c.first = rand.New(c.source).IntN(firmCount)
-		c.second = (c.first + 1 + rand.New(c.source).IntN(max(firmCount-1, 1))) % firmCount
-		group.Go(func() {
-			if err := probes[index%len(probes)](c, ctx); err != nil {
-				d.recorder.RecordFailure("settlement case %d: %v", index, err)
-			}
-		})
+		for series, probe := range []probeFunc{probes[index%len(probes)], pendingProbes[index%len(pendingProbes)]} {
+			caseSeed := seed
+			binary.BigEndian.PutUint32(caseSeed[:], uint32(index))
+			caseSeed[len(caseSeed)-1] += byte(series)
+			c := &settlementCase{driver: d, source: rand.NewChaCha8(caseSeed)}
+			c.first = rand.New(c.source).IntN(firmCount)
+			c.second = (c.first + 1 + rand.New(c.source).IntN(max(firmCount-1, 1))) % firmCount
+			group.Go(func() {
+				if err := probe(c, ctx); err != nil {
+					d.recorder.RecordFailure("settlement case %d: %v", index, err)
+				}
+			})
+		}
 	}
 }
 

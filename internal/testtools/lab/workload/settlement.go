@@ -7,17 +7,19 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// Each firm has a few settlement accounts in each of two currencies, with conflictBalance, so that concurrent cases
+// Each firm has a few settlement accounts in each of three currencies, with conflictBalance, so that concurrent cases
 // compete for their funds.
 const (
 	firstSettlementAccount = 1 << 40
 	settlementAccountCount = 2
+	// PendingCurrencyIndex is the currency of reservations and queued payments.
+	PendingCurrencyIndex = 2
 	// MaxSettlementAmount is the agent's limit for one transfer.
 	MaxSettlementAmount protocol.Amount = 500
 )
 
 // SettlementCurrencies are those of the settlement accounts. The first has a settlement agent.
-var SettlementCurrencies = [2]protocol.Currency{currency, {'U', 'S', 'D'}}
+var SettlementCurrencies = [...]protocol.Currency{currency, {'U', 'S', 'D'}, {'G', 'B', 'P'}}
 
 func getSettlementAccount(firm, currencyIndex, offset int) protocol.AccountID {
 	return protocol.NewAccountID(protocol.FirmID(firm), uint64(firstSettlementAccount+currencyIndex*settlementAccountCount+offset))
