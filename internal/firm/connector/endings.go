@@ -125,13 +125,13 @@ func (c *Connector) waitForChange(call *call, found *lookup.Payment, waitEnd tim
 
 // checkStatedDeadline lets a payment be signed again once the ledger has passed deadline. Only a certified rejection is then final,
 // because an earlier attempt can still take a position.
-func (c *Connector) checkStatedDeadline(ctx context.Context, deadline protocol.Time) (refusal *finality.Outcome, denial *client.Problem) {
+func (c *Connector) checkStatedDeadline(ctx context.Context, kind protocol.TransferKind, deadline protocol.Time) (refusal *finality.Outcome, denial *client.Problem) {
 	roundInterval, err := c.payer.readRoundInterval()
 	if err != nil {
 		return new(finality.NewFailure(client.CodeUnavailable, "%v", err)), nil
 	}
 	now := time.Now()
-	cause := pending.CheckDeadline(deadline, now, roundInterval)
+	cause := pending.CheckDeadline(kind, deadline, now, roundInterval)
 	if cause == nil {
 		return nil, nil
 	}

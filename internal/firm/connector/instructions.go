@@ -159,7 +159,7 @@ func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *inst
 	}
 	in.denial = cmp.Or(in.denial, checkInstruction(call.token, in))
 	if in.denial == nil && in.statedDeadline != 0 {
-		in.refusal, in.denial = c.checkStatedDeadline(ctx, in.statedDeadline)
+		in.refusal, in.denial = c.checkStatedDeadline(ctx, in.transfer.Kind, in.statedDeadline)
 	}
 	if in.denial == nil && in.refusal == nil {
 		in.refusal = c.sealInstruction(ctx, in)

@@ -72,6 +72,7 @@ func TestQueueNeedsValidTermsAndTheRightToPay(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
 		for request, cause := range map[string]string{
+			buildQueueable("key", "1", "low", 25*time.Hour):                     "at most 24 hours",
 			buildQueueable("key", "1", "high", time.Hour):                       "priority",
 			addFields(buildPayment("key", "F1-1", "1"), `"priority": "normal"`): "needs queue_until", buildQueueable("key", "90000000000000", "low", time.Hour): "at most",
 			addFields(buildReservation("key", "1", time.Hour), formatDeadline("queue_until", time.Hour)): "kind reservation",

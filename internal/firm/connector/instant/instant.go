@@ -26,7 +26,7 @@ func Reserve(payment protocol.Transfer, messageDeadline protocol.Time, now time.
 	if messageDeadline != 0 {
 		deadline = min(deadline, messageDeadline)
 	}
-	if err := pending.CheckDeadline(deadline, now, roundInterval); err != nil {
+	if err := pending.CheckDeadline(protocol.TransferReservation, deadline, now, roundInterval); err != nil {
 		// Another connector may have sent the message earlier.
 		return payment, iso20022.NewTemporaryReason(iso20022.ReasonDeadlinePassed, "%v", err)
 	}

@@ -35,11 +35,13 @@ func (d *Deadline) UnmarshalText(text []byte) error {
 }
 
 // CheckDeadline refuses a deadline that may pass before the transfer's start and its answer have had a round each, or that the ledger would reject as too late.
-func CheckDeadline(deadline protocol.Time, now time.Time, roundInterval time.Duration) error {
-	minDuration, maxDuration := maxLedgerTimeLead+2*roundInterval, protocol.MaxPendingMillis*time.Millisecond
+func CheckDeadline(kind protocol.TransferKind, deadline protocol.Time, now time.Time, roundInterval time.Duration) error {
+	minDuration, maxDuration := maxLedgerTimeLead+2*roundInterval, time.Duration(kind.GetMaxPendingMillis())*time.Millisecond
 	switch duration := time.UnixMilli(int64(deadline)).Sub(now); {
 	case duration < minDuration:
 		return fmt.Errorf("%w: it is %s, expected at least %s from now, which is %s and two rounds", ErrDeadlineTooNear, Deadline(deadline), minDuration, maxLedgerTimeLead)
+	case duration > maxDuration && kind == protocol.TransferQueueable:
+		return fmt.Errorf("the deadline is %s, expected at most %d hours from now", Deadline(deadline), maxDuration/time.Hour)
 	case duration > maxDuration:
 		return fmt.Errorf("the deadline is %s, expected at most %d days from now", Deadline(deadline), maxDuration/(24*time.Hour))
 	}

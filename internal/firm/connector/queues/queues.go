@@ -49,7 +49,7 @@ func (t Terms) ApplyToMessage(payment *protocol.Transfer, transaction *iso20022.
 	if t.Priority == nil && transaction.IsUrgent() {
 		t.Priority = new(protocol.PriorityUrgent)
 	}
-	if err := pending.CheckDeadline(protocol.Time(t.QueueUntil), now, roundInterval); err != nil {
+	if err := pending.CheckDeadline(protocol.TransferQueueable, protocol.Time(t.QueueUntil), now, roundInterval); err != nil {
 		return iso20022.NewTemporaryReason(iso20022.ReasonDeadlinePassed, "%v", err)
 	}
 	if err := t.Apply(payment); err != nil {
