@@ -59,3 +59,6 @@ a single datagram and omits it on a segmented send, so the routers fragmented th
 
 The flag was the surprise: a peer's first packet after the heal confirmed a datagram from before the partition, which postponed the check by 2 to 3 s.
 About half of what is left is the time until the peers count as reachable.
+
+Probes bypass the pacer, and 16 parallel checks are 160 kB. Behind a queue of 5 ms at 100 Mbit/s, that burst lost its padded probes and kept its small pings, and each false reduction allowed more checks.
+With 400 peers, 68 sound paths were reduced after a heal, and 10 MB of probes left in 5 s. Each maintenance now sends one pacing quantum of checks: no reduction, and 0.7 MB.

@@ -86,9 +86,15 @@ func (t *Transport) dropStartedMessages(p *peer) {
 	}
 }
 
-// checkDuePaths advances a cursor over the peers, so its traffic does not grow with their count.
+// checkDuePaths advances a cursor over the peers, so its traffic does not grow with their count. Probes bypass the pacer, so each call
+// sends about one quantum. A larger burst could overflow the link's queue, which then drops only large packets, like a small MTU.
 func (t *Transport) checkDuePaths(now instant) {
+	maxPacketCount := t.packets.getLength() + t.scheduler.getQuantumBytes()/MaxDatagram
 	for visitCount := 0; visitCount < len(t.ring) && t.pathCheckBudget > 0; visitCount++ {
+		if t.packets.getLength() >= maxPacketCount {
+			t.scheduleMaintenance(now)
+			return
+		}
 		t.pathCursor = (t.pathCursor + 1) % len(t.ring)
 		if p := t.ring[t.pathCursor]; p.isReachable() && p.path.isCheckDue(now) {
 			t.checkPath(p, now)

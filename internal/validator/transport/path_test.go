@@ -76,18 +76,40 @@ func TestEveryMessageArrivesSoonAfterThePathMTUDrops(t *testing.T) {
 	}
 }
 
+// startHub returns validator 0, with a session to each of peerCount others that know no further peer.
+func startHub(t *testing.T, network *transporttest.Network, peerCount int) (hub *transport.Transport, others []*transport.Transport) {
+	var peers []transport.Peer
+	for index := 1; index <= peerCount; index++ {
+		peers = append(peers, newPeer(protocol.ValidatorID(index), index, index))
+		others = append(others, startTransport(t, newConfig(network, index, index), newPeer(0, 0, 0)))
+	}
+	hub = startTransport(t, newConfig(network, 0, 0), peers...)
+	transporttest.WaitUntil(t, "every peer has a session", func() bool { return hub.GetStats().ConnectedPeers == peerCount })
+	return hub, others
+}
+
+// A queue that overflows drops the padded probes and passes the small pings, as a small MTU does.
+func TestChecksAfterAnOutageReduceNoPathBehindAShortQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(transporttest.Conditions{Delay: 40 * time.Millisecond, SendBytesPerSecond: 12_500_000, QueueTime: 5 * time.Millisecond})
+		hub, _ := startHub(t, network, 100)
+		sender := []*transport.Transport{hub}
+		broadcastFor(10*time.Second, sender, transport.MaxPayload)
+		limitDatagrams(network, 0)
+		broadcastFor(5*time.Second, sender, transport.MaxPayload)
+		network.SetFilter(nil)
+		broadcastFor(5*time.Second, sender, transport.MaxPayload)
+		if count := hub.GetStats().ReducedPathPeers; count > 0 {
+			t.Errorf("%d paths are reduced, expected none", count)
+		}
+	})
+}
+
 func TestReducedPathsOfManyPeersAreFoundInSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerCount = 400
 		network := transporttest.NewNetwork(wanConditions)
-		var peers []transport.Peer
-		var others []*transport.Transport
-		for index := 1; index <= peerCount; index++ {
-			peers = append(peers, newPeer(protocol.ValidatorID(index), index, index))
-			others = append(others, startTransport(t, newConfig(network, index, index), newPeer(0, 0, 0)))
-		}
-		hub := startTransport(t, newConfig(network, 0, 0), peers...)
-		transporttest.WaitUntil(t, "every peer has a session", func() bool { return hub.GetStats().ConnectedPeers == peerCount })
+		hub, others := startHub(t, network, peerCount)
 		limitDatagrams(network, 1392)
 		broadcastFor(7*time.Second, append(others, hub), transport.MaxPayload)
 		if count := hub.GetStats().ReducedPathPeers; count != peerCount {
