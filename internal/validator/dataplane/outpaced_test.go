@@ -38,6 +38,17 @@ func TestOnlyAnOutpacedValidatorKeepsReceivingBehindSlowWorkers(t *testing.T) {
 	}
 }
 
+// A faulty sender could otherwise keep every validator from proposing, with broadcasts that claim the hashes of valid batches.
+func TestWaitingCopyOfAHeldBatchOutpacesNoValidator(t *testing.T) {
+	c := newTestCore(8, 2)
+	hash := c.holdTestBatch(3).hash
+	c.queueTestBatch(GetHashPrefix(hash))
+	c.Handle(c.now+testRoundInterval, BlockCertified{Height: 1, Manifest: protocol.Manifest{hash}})
+	if c.reception.isOutpaced() || c.HasMissedBatches(c.now) {
+		t.Error("the validator counts as outpaced, although it had validated the certified batch")
+	}
+}
+
 func TestOwnWaitForAWorkerCountsOnlyUpToTheQuorumDelay(t *testing.T) {
 	const excess = 100 * time.Millisecond
 	c, _ := newSlowCore(false)

@@ -315,8 +315,10 @@ func (r *reception) cancelBatch(hashPrefix uint64) {
 	}
 }
 
+// recordCertified ignores a batch that is validated here, because any sender can claim its prefix for another broadcast.
 func (r *reception) recordCertified(hashPrefix uint64) {
-	if a := r.unfinished[hashPrefix]; a != nil && a.state == stateValidating && r.now-a.job.item.EnqueueTime > queueTarget {
+	a := r.unfinished[hashPrefix]
+	if a != nil && a.state == stateValidating && r.now-a.job.item.EnqueueTime > queueTarget && !r.store.hasValidated(hashPrefix) {
 		r.outpacedUntil = r.now + lossTimeout + r.chain.head.RoundInterval
 		r.subscriptions.recordMiss()
 	}
