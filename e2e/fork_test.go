@@ -41,6 +41,8 @@ func TestForkIsNamedWithItsProof(t *testing.T) {
 	// The lost history has another stake table, so its validator cannot verify the other history's latest certificates.
 	n.waitForHeight(snapshotHeight+2, n.urls...)
 	n.waitForEpochs(n.govern("stake", "--action 'set_stake validator=0 stake=1000001'", 0, 1, 2), 2)
+	observer := n.configureObserver("observer", n.urls[0]).startProcess()
+	observer.waitUntilReady()
 	intactHeight := n.getStatus(intactURL).Height
 	n.stopUsingValidator(intact)
 	for id := range intact {
@@ -77,6 +79,8 @@ func TestForkIsNamedWithItsProof(t *testing.T) {
 	if height := n.scrapeMetrics(intactURL)["dovetail_fork_height"]; height != float64(fork.Height) {
 		t.Errorf("dovetail_fork_height is %v, expected %d", height, fork.Height)
 	}
+	observer.waitForStatusLine(fmt.Sprint("FORKED at height ", fork.Height))
+	observer.waitUntilUnavailable()
 	for _, urls := range []string{intactURL + "," + n.urls[0], n.urls[0] + "," + intactURL} {
 		var report struct{ Failure struct{ Height uint64 } }
 		require.NoError(t, json.Unmarshal([]byte(n.requireExitStatus(3, "verify --json --genesis %s --node %s", n.genesisPath, urls)), &report))

@@ -94,6 +94,8 @@ func TestRollingUpgradeActivatesNextVersion(t *testing.T) {
 	n.killValidator(stoppedID)
 	allURLs := slices.Clone(n.urls)
 	n.urls = n.urls[:runningID]
+	observer := n.configureObserver("observer", n.urls[0]).startProcess()
+	observer.waitUntilReady()
 	var activation client.Outcome
 	n.runJSON(&activation, "%s --node %s", submit, n.urls[0])
 	parameters := &n.genesis.Parameters
@@ -104,7 +106,10 @@ func TestRollingUpgradeActivatesNextVersion(t *testing.T) {
 		t.Errorf("the outdated validator gave no warning before it stopped:\n%s", log)
 	}
 	requireStop(t, n.restartValidator(runningID), message)
+	requireStop(t, observer.Process, message)
 	n.waitForEpochs(firstHeight, 1)
+	observer.Process = n.startProcess(observer.name, nextProgram, "node", "run", "--config", observer.writeConfig())
+	observer.waitForBlocks(1)
 	// This validator understands no consensus message any more, and has not seen the proposal.
 	requireStop(t, n.restartValidator(stoppedID), message)
 
