@@ -157,6 +157,12 @@ func (r *collectorRoute) widen() {
 	r.offset, r.windowSize = r.offset+r.windowSize, min(max(2*r.windowSize, fixedCollectorCount), maxCollectorWindow)
 }
 
+// rewind returns to the first window, for a new vote. Validators that have resent for different times would otherwise send it to
+// different collectors.
+func (r *collectorRoute) rewind() {
+	r.offset, r.windowSize = 0, min(r.windowSize, fixedCollectorCount)
+}
+
 // samplePeers returns up to count members other than the local one, weighted by stake.
 func (c *Core) samplePeers(epoch *epochState, count int) []protocol.ValidatorID {
 	var peers []protocol.ValidatorID

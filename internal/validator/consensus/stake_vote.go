@@ -113,6 +113,7 @@ func (c *Core) signVote(vote *ownVote) {
 		return
 	}
 	p.resendCount = 0
+	p.route.rewind()
 	p.awaitStakeQuorum(c.now) // The write may have been slow.
 	c.setTimer(&p.resendAt, c.timing.getResendInterval())
 	if len(targets) == 0 {

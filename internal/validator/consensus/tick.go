@@ -17,6 +17,7 @@ func (c *Core) advanceTicks() {
 		p.tickRoute.widen()
 		p.tickResendCount++
 	} else {
+		p.tickRoute.rewind()
 		p.tickResendCount, p.tickVote = 0, &TickVote{RoundPeriod: p.RoundPeriod, Number: number, Validator: r.epoch.self.ID}
 		p.tickVote.Signature = r.epoch.SignVote(p.tickVote.Digest(c.network))
 	}

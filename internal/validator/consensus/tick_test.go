@@ -164,3 +164,26 @@ func TestReturnSuspendsLongPeriodsForItsShareOfTheTime(t *testing.T) {
 		expectSent[*consensus.TimeoutVote](f, test.isSuspended, "after a return")
 	}
 }
+
+// Faulty proposers deliver the batches of earlier periods late, and withhold those of the present one.
+func TestLateBatchesDoNotDelayLaterTicks(t *testing.T) {
+	f := newTickFixture(t)
+	f.defersValidations = true
+	var hashes []protocol.Hash
+	for period := range uint32(3) {
+		proposal := f.buildProposal(f.readClocks().Wall)
+		f.selectProposal(proposal, 0)
+		if hashes = append(hashes, proposal.Priority.Block); period == 2 {
+			f.handle(consensus.BlockValidated{Hash: proposal.Priority.Block})
+		}
+		f.wait(5 * time.Second)
+		f.receive(1, f.buildTimeoutQuorum(period, nil))
+	}
+	for _, hash := range hashes[:2] {
+		f.handle(consensus.BlockValidated{Hash: hash})
+	}
+	f.takeActions()
+	f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
+	f.wait(2 * time.Second)
+	expectSent[*consensus.TickVote](f, true, "2 s into a validation, after two that a prompt one overtook")
+}

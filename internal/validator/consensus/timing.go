@@ -85,10 +85,11 @@ func newTiming(interval time.Duration) timing {
 
 func (t *timing) startExecution(key execution, now time.Duration) { t.executionStarts[key] = now }
 
+// finishExecution also forgets the executions that began earlier. They wait for batches, which a faulty proposer can delay.
 func (t *timing) finishExecution(key execution, now time.Duration) {
 	if start, isPending := t.executionStarts[key]; isPending {
 		t.executionDurations.Add(now - start)
-		delete(t.executionStarts, key)
+		maps.DeleteFunc(t.executionStarts, func(other execution, otherStart time.Duration) bool { return other == key || otherStart < start })
 	}
 }
 
