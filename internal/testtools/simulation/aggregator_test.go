@@ -53,6 +53,7 @@ func selectFirstStepBlocks(blocks []BlockReport) []BlockReport {
 }
 
 func checkLatencyWhileAggregatorsAreDown(t *testing.T, seed uint64) {
+	const stepDuration = 250 * millisecond // on these links
 	scenario := NewScenario(seed, 40, WANLinks)
 	scenario.HealAt, scenario.HealthyRounds = time.Minute, 1
 	selectBlocks := func(result Result) []BlockReport {
@@ -72,6 +73,10 @@ func checkLatencyWhileAggregatorsAreDown(t *testing.T, seed uint64) {
 	}
 	p99, baselineP99 := computeLatencyP99(selectFirstStepBlocks(blocks), len(targets), scenario.HealAt), computeLatencyP99(selectFirstStepBlocks(baseline), 0, scenario.HealAt)
 	expectAtMost(t, "p99 while the aggregators are down", p99, baselineP99*5/4)
+	expectAtMost(t, "p99 of every round while the aggregators are down", computeLatencyP99(blocks, len(targets), scenario.HealAt), baselineP99*5/4+stepDuration)
+	if count := len(blocks) - len(selectFirstStepBlocks(blocks)); 5*count > len(blocks) {
+		t.Errorf("seed %d: %d of %d rounds needed a later step, expected at most a fifth", seed, count, len(blocks))
+	}
 	expectInterval(t, blocks, 2*time.Second)
 	if count := countExtraPeriods(blocks); count > 0 {
 		t.Errorf("seed %d: %d rounds needed a second period, expected none", seed, count)

@@ -184,8 +184,8 @@ func TestLedgerSurvivesCorrectionOfAllClocks(t *testing.T) {
 // The checker bounds every certified timestamp. The schedule must survive too, also where 5 s is many rounds.
 func TestPastAndFutureTimestampsMoveNeitherTimeNorSchedule(t *testing.T) {
 	t.Parallel()
-	for _, intervalMillis := range []uint32{500, 2000} {
-		scenario := NewScenario(10, 16, WANLinks)
+	for index, intervalMillis := range slices.Repeat([]uint32{500, 2000}, 5) {
+		scenario := NewScenario(10+uint64(index/2), 16, WANLinks)
 		scenario.Parameters.RoundIntervalMillis, scenario.HealthyRounds = intervalMillis, 100
 		scenario.SetBehavior(WrongTimestamp, scenario.SelectStake(0, 0.32)...)
 		blocks := listBlocksAfter(runScenario(t, scenario), steadyTime)

@@ -42,6 +42,8 @@ func TestLedgerAdvancesWithSlowQuorum(t *testing.T) {
 		"one CPU":                {7, 1, Silent, Slowness{Execution: 5 * time.Second}, 3 * time.Minute},
 		"every CPU":              {16, 16, Honest, Slowness{Execution: 5 * time.Second}, 3 * time.Minute},
 		"link and false timeout": {7, 1, Stall, Slowness{Delay: 2 * time.Second}, 3 * time.Minute},
+		"disk and false timeout": {7, 1, Stall, Slowness{Sync: 10 * time.Second}, 5 * time.Minute},
+		"CPU and false timeout":  {7, 1, Stall, Slowness{Execution: 10 * time.Second}, 3 * time.Minute},
 	} {
 		for seed := uint64(1); seed <= 5; seed++ {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {

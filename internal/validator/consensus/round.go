@@ -156,6 +156,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 			c.clock.addSample(head.Header.Timestamp, previous.parent.Header.Timestamp, *block.arrivalTime)
 		}
 	}
+	c.suspension.inheritExtension(RoundPeriod{head.Header.Height, head.Certificate.CommitPeriod})
 	c.enterRound(&head.Block, hash)
 	p := c.current.period
 	if previous != nil && !previous.isApplying && !p.hasTimers {

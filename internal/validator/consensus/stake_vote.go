@@ -36,7 +36,8 @@ func (c *Core) advanceStakeVotes() {
 	} else if !p.prepare.isCast && p.hasTimers {
 		c.advancePrepare(r)
 	}
-	if p.timeout.isCast || p.hasTimers && c.pollTimer(p.delayUntilTick(p.end+c.suspension.getExtension(c.now, p.Period), lastTick)) {
+	end := p.delayUntilTick(p.end, lastTick)
+	if p.timeout.isCast || p.hasTimers && c.pollTimer(end) && c.pollTimer(end+c.suspension.useExtension(c.now, p.RoundPeriod)) {
 		c.castTimeout()
 	}
 }

@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -186,4 +187,79 @@ func TestLateBatchesDoNotDelayLaterTicks(t *testing.T) {
 	f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
 	f.wait(2 * time.Second)
 	expectSent[*consensus.TickVote](f, true, "2 s into a validation, after two that a prompt one overtook")
+}
+
+func TestRoundInheritsOnlyAnExtensionThatItsParentNeeded(t *testing.T) {
+	const longPeriod = 16
+	f := newVotingFixture(t, 9)
+	f.receive(1, f.buildTimeoutQuorum(longPeriod-2, nil))
+	f.wait(20 * time.Second)
+	f.receive(1, f.buildTimeoutQuorum(longPeriod-1, nil))
+	f.wait(6 * time.Second)
+	f.config.Head.Certificate.CommitPeriod = longPeriod
+	for range 2 {
+		f.applyBlock()
+		f.config.Head.Certificate.CommitPeriod = 0
+		f.takeActions()
+		f.wait(14 * time.Second)
+		expectSent[*consensus.TimeoutVote](f, false, "14 s after a block that needed an extension")
+	}
+	f.applyBlock()
+	f.applyBlock()
+	f.wait(6 * time.Second)
+	expectSent[*consensus.TimeoutVote](f, true, "6 s after a block that needed none")
+}
+
+func TestReturnSuspendsAnInheritedExtensionForItsShareOfTheTime(t *testing.T) {
+	const longPeriod = 128
+	for returnCount, isSuspended := range map[int]bool{1: true, 2: false} {
+		f := newVotingFixture(t, 9)
+		f.receive(1, f.buildTimeoutQuorum(longPeriod-2, nil))
+		f.wait(20 * time.Second)
+		f.receive(1, f.buildTimeoutQuorum(longPeriod-1, nil))
+		f.wait(6 * time.Second)
+		f.config.Head.Certificate.CommitPeriod = longPeriod
+		f.applyBlock()
+		f.takeActions()
+		f.receive(1, &consensus.StatusRequest{})
+		if returnCount == 2 {
+			f.wait(16 * time.Second)
+			f.receive(1, f.buildTimeoutQuorum(0, nil))
+			f.takeActions()
+			f.receive(1, &consensus.StatusRequest{})
+		}
+		f.wait(8 * time.Second)
+		expectSent[*consensus.TimeoutVote](f, isSuspended, fmt.Sprint("8 s after return ", returnCount))
+	}
+}
+
+// listFirstTargets returns the recipients of the first Send of a T.
+func listFirstTargets[T consensus.Message](f *fixture) []protocol.ValidatorID {
+	for _, action := range f.actions {
+		if send, isSend := action.(consensus.Send); isSend {
+			if _, isMatch := send.Message.(T); isMatch {
+				return send.To
+			}
+		}
+	}
+	f.t.Fatalf("no %T was sent", *new(T))
+	return nil
+}
+
+func TestCollectorsOfANewVoteDoNotDependOnEarlierResends(t *testing.T) {
+	listTargets := func(resendDuration time.Duration) (tickTargets, timeoutTargets []protocol.ValidatorID) {
+		f := newVotingFixture(t, 90)
+		f.withholdsTicks = true
+		f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
+		f.wait(resendDuration)
+		f.takeActions()
+		f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), 1, 90))
+		f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), lastTick, 90))
+		return listFirstTargets[*consensus.TickVote](f), listFirstTargets[*consensus.TimeoutVote](f)
+	}
+	earlyTick, earlyTimeout := listTargets(3 * time.Second)
+	lateTick, lateTimeout := listTargets(10 * time.Second)
+	if !slices.Equal(earlyTick, lateTick) || !slices.Equal(earlyTimeout, lateTimeout) {
+		t.Errorf("a tick and a timeout go to %v and %v after 3 s, and to %v and %v after 10 s", earlyTick, earlyTimeout, lateTick, lateTimeout)
+	}
 }
