@@ -39,6 +39,34 @@ Mean intervals in `TestLedgerAdvancesWithSlowQuorum`, in s, over its five seeds:
 | Validators of 78705e4 send no ticks | Under version 4 the wait for ticks is at most 2^period - 1 s. A slow quorum then fails some periods in each round: 15 s a block instead of 6 on a 2 s link, and 27 instead of 15 with 5 s writes |
 | The round-trip probes had also carried peers' times: a needed slow clock gave gaps of 59 s without them | A later period still sends one clock probe |
 
+## What the review found
+
+**Late periods settled nothing.** Where faulty stake ticks and times out, each round had to reach a long period again, and from period 8 its block is empty. Version 4's limit on the wait for ticks
+had the same fault. A round now inherits the waits that its parent needed. Mean intervals with 7 validators, of which one is slow and two are faulty, on two seeds; and the blocks of 12 that have batches:
+
+| Case | Extension | Ticks | With inherited waits |
+| --- | --- | --- | --- |
+| Faulty ticks, 10 s writes | 38 to 42 s; 11 | 109 to 119 s; **0** | 26 to 27 s; 11 |
+| Faulty ticks, 10 s executions | 9 to 10 s; 11 | 65 s; **0** | 9 to 11 s |
+| Version 4, a 10 s link | 23 s | 107 s | 32 to 42 s |
+| Version 4, 5 s writes | 15 to 16 s | 34 s | 15 to 17 s |
+| Version 4, 35 s writes | 144 to 170 s | Under 12 blocks in an hour | 190 to 230 s |
+
+Without the doubling, five of six seeds with 10 s writes took 116 to 196 s a block. A return suspends the inherited extension but does not clear it, because faulty stake could then clear it in each round.
+Its cost: after faulty stake has delayed a quorum that needed it, a validator whose second return in a row does not count waits up to a minute for each period.
+
+**Collector windows diverged.** A tick went to the window that the previous vote's resends had reached, which differs between validators that waited and those that return. In a period whose fixed
+collectors are faulty, 900 validators resumed after 7.2 to 14.4 s. Each new vote now begins at the first window: 5.7 s.
+
+**Execution samples included withheld batches.** Faulty proposers could triple the wait for a proposal by delivering two old ones late. An execution that a later one overtakes is no sample now.
+
+**Cost.** Messages that each of 500 validators received in a run of about 40 s, as the mean and the maximum. A validator verifies at most four more aggregates in a period.
+
+| 45% of stake is, for 30 s | Extension | Ticks | Of those, tick votes |
+| --- | --- | --- | --- |
+| Cut off | 4,868; 20,105 | 5,387; 27,094 | 550; 7,515 |
+| 2 s away | 9,142; 21,772 | 6,936; 25,074 | 822; 9,978 |
+
 ## Resumption
 
 The time from the end of an outage of 45% of stake to the next block, in s: the median and the longest of 100 seeds for the extension and 50 for ticks, with 16 validators and 250 ms rounds.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -99,7 +100,7 @@ func TestLedgerResumesWhenAValidatorReturnsAfterFailedStarts(t *testing.T) {
 	}
 }
 
-// Each round first fails the periods whose wait for ticks is too short.
+// The first round fails the periods whose wait for ticks is too short.
 func TestLedgerAdvancesWithSlowQuorumUnderVersion4(t *testing.T) {
 	t.Parallel()
 	for name, slowness := range map[string]Slowness{"link": {Delay: 2 * time.Second}, "disk": {Sync: 5 * time.Second}, "CPU": {Execution: 5 * time.Second}} {
@@ -108,7 +109,7 @@ func TestLedgerAdvancesWithSlowQuorumUnderVersion4(t *testing.T) {
 			scenario.InitialVersion, scenario.ActivationEpoch, scenario.MaxHealthyGap = protocol.Version4, 1000, 90*time.Second
 			blocks := listBlocksAfter(runScenario(t, scenario), steadyTime)
 			requireBatches(t, blocks)
-			t.Logf("%s: mean interval is %v", name, getMeanInterval(blocks))
+			expectAtMost(t, fmt.Sprint("the mean interval with a slow ", name, " and seed ", seed), getMeanInterval(blocks), 20*time.Second)
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (c *Core) isLastVoteDue(r *round, choice *candidate) bool {
 	if leader := c.findLeadingCandidate(r); leader != nil && leader != choice {
 		tick, delay = fetchTick, p.timers.validation*3/4
 	}
-	return c.pollTimer(p.delayUntilTick(p.firstVoteTime+delay+c.suspension.getExtension(c.now, p.Period)/2, tick))
+	return c.pollTimer(p.delayUntilTick(p.firstVoteTime+delay+c.getExtension(p)/2, tick))
 }
 
 // findLeadingCandidate returns the acceptable proposal that came nearest to the threshold before the last step, or else the best

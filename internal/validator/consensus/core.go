@@ -68,6 +68,7 @@ type Core struct {
 	seed       seedState
 	timing     timing
 	suspension suspension
+	inherited  inheritedWaits
 	clock      clock
 	lag        lagState
 	buffer     messageBuffer

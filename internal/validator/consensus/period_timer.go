@@ -39,7 +39,9 @@ type periodTimer struct {
 	end time.Duration
 	// maxTickWait bounds the wait for a tick quorum beyond the timer that it follows.
 	maxTickWait time.Duration
-	tickQuorum  *TickQuorum
+	// hasExpired means that the timeout vote has waited beyond end, and isExtended that it has also waited beyond the ticks.
+	hasExpired, isExtended bool
+	tickQuorum             *TickQuorum
 	// tickVote is the latest local one.
 	tickVote        *TickVote
 	tickResendAt    time.Duration
@@ -51,8 +53,28 @@ func newPeriodTimer(start time.Duration, period uint32, rules *protocol.Rules) p
 	if rules.ConsensusMessageFormat >= extendedFormat {
 		return periodTimer{start: start, maxTickWait: Never}
 	}
-	// Validators of the previous release send no ticks, so a tick quorum may be impossible.
-	return periodTimer{start: start, maxTickWait: min(time.Second<<min(period, 6)-time.Second, maxExtension)}
+	return periodTimer{start: start, maxTickWait: computeTickWait(period)}
+}
+
+// computeTickWait applies while validators of the previous release can take part. They send no ticks, so a tick quorum may be impossible.
+func computeTickWait(period uint32) time.Duration {
+	return min(time.Second<<min(period, 6)-time.Second, maxExtension)
+}
+
+// inheritedWaits apply to every period of a round whose parent needed them. Late periods have small or empty blocks, so a slow
+// quorum would settle little if each round had to reach them again.
+type inheritedWaits struct{ tickWait, extension time.Duration }
+
+// inheritWaits returns the waits that follow a block which was certified in p. Those of p's number are doubled, because the first
+// that succeed are barely enough.
+func (w inheritedWaits) inheritWaits(p *period) (next inheritedWaits) {
+	if p.hasExpired {
+		next.tickWait = max(w.tickWait, min(2*computeTickWait(p.Period), maxExtension))
+	}
+	if p.isExtended {
+		next.extension = max(w.extension, min(2*computeExtension(p.Period), maxExtension))
+	}
+	return next
 }
 
 func (t *periodTimer) getStepStart(step uint8) time.Duration {
@@ -103,6 +125,29 @@ func (t *periodTimer) getTickTime(tick uint8, period uint32, isSelecting, hasLas
 		return t.getStepStart(protocol.MaxCommitteeStep - 1)
 	}
 	return t.end - t.timers.stakeVote/2 // A timely round sends no tick.
+}
+
+// isTimeoutDue reports whether the timer, the ticks and the extension of p have ended.
+func (c *Core) isTimeoutDue(p *period) bool {
+	if !p.hasTimers || !c.pollTimer(p.end) {
+		return false
+	}
+	p.hasExpired = true
+	end := p.delayUntilTick(p.end, lastTick)
+	if !c.pollTimer(end) {
+		return false
+	}
+	extension := c.getExtension(p)
+	p.isExtended = p.isExtended || extension > 0
+	return c.pollTimer(end + extension)
+}
+
+// getExtension returns the time by which the timeout vote of p follows its timer and its ticks.
+func (c *Core) getExtension(p *period) time.Duration {
+	if c.suspension.isActive(c.now) {
+		return 0
+	}
+	return max(computeExtension(p.Period), c.inherited.extension)
 }
 
 func computeExtension(period uint32) time.Duration {

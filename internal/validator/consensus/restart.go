@@ -86,7 +86,7 @@ func (c *Core) mayVote(r *round) bool {
 func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) {
 	s := &c.restart
 	if !m.IsReaction {
-		c.suspension.addReturn(c.now, c.current.period.Period, c.current.epoch, from)
+		c.suspension.addReturn(c.now, c.current.period.Period >= firstLongPeriod || c.inherited.extension > 0, c.current.epoch, from)
 	}
 	if !c.chargeResponse(from, statusResponseCost) {
 		return

@@ -156,9 +156,14 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 			c.clock.addSample(head.Header.Timestamp, previous.parent.Header.Timestamp, *block.arrivalTime)
 		}
 	}
-	c.suspension.inheritExtension(RoundPeriod{head.Header.Height, head.Certificate.CommitPeriod})
+	if previous != nil && previous.period.Period == head.Certificate.CommitPeriod {
+		c.inherited = c.inherited.inheritWaits(previous.period)
+	} else {
+		c.inherited = inheritedWaits{}
+	}
 	c.enterRound(&head.Block, hash)
 	p := c.current.period
+	p.maxTickWait = max(p.maxTickWait, c.inherited.tickWait)
 	if previous != nil && !previous.isApplying && !p.hasTimers {
 		// Catch-up probably has the next block too, so a proposal now would be wasted.
 		p.start = max(p.start, c.now+c.timing.getMessageDelay())
@@ -187,6 +192,7 @@ func (c *Core) enterPeriod(number uint32, justification *TimeoutQuorum) {
 	r := c.current
 	c.countMissedPeriods(number)
 	r.period = &period{RoundPeriod: RoundPeriod{r.number, number}, justification: justification, periodTimer: newPeriodTimer(c.now, number, r.epoch.rules)}
+	r.period.maxTickWait = max(r.period.maxTickWait, c.inherited.tickWait)
 	r.releaseBlocks()
 	c.buffer.needsReplay = true
 }

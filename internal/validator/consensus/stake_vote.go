@@ -36,8 +36,7 @@ func (c *Core) advanceStakeVotes() {
 	} else if !p.prepare.isCast && p.hasTimers {
 		c.advancePrepare(r)
 	}
-	end := p.delayUntilTick(p.end, lastTick)
-	if p.timeout.isCast || p.hasTimers && c.pollTimer(end) && c.pollTimer(end+c.suspension.useExtension(c.now, p.RoundPeriod)) {
+	if p.timeout.isCast || c.isTimeoutDue(p) {
 		c.castTimeout()
 	}
 }

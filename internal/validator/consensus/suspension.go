@@ -21,50 +21,20 @@ type suspension struct {
 	nextReturnTimes    map[protocol.ValidatorID]time.Duration
 	missedPeriodCount  uint32
 	nextAnnouncementAt time.Duration
-	// lastExtended is the latest period whose timeout vote an extension has postponed.
-	lastExtended RoundPeriod
-	// inheritedExtension applies to every period after a head that needed an extension. Late periods have empty blocks, so
-	// a slow quorum would settle nothing if each round had to reach a long period again.
-	inheritedExtension time.Duration
 }
 
-// getExtension returns the time by which the timeout vote of period follows the end of its timer.
-func (s *suspension) getExtension(now time.Duration, period uint32) time.Duration {
-	if now < s.end {
-		return 0
-	}
-	return max(computeExtension(period), s.inheritedExtension)
-}
-
-// useExtension is getExtension for a period whose timer and ticks have ended.
-func (s *suspension) useExtension(now time.Duration, roundPeriod RoundPeriod) time.Duration {
-	extension := s.getExtension(now, roundPeriod.Period)
-	if extension > 0 {
-		s.lastExtended = roundPeriod
-	}
-	return extension
-}
-
-// inheritExtension is called when a block that was certified in roundPeriod becomes the head. The extension of a long period
-// is doubled, because the first one that succeeds is barely enough.
-func (s *suspension) inheritExtension(roundPeriod RoundPeriod) {
-	if s.lastExtended == roundPeriod {
-		s.inheritedExtension = max(s.inheritedExtension, min(2*computeExtension(roundPeriod.Period), maxExtension))
-	} else {
-		s.inheritedExtension = 0
-	}
-}
+func (s *suspension) isActive(now time.Duration) bool { return now < s.end }
 
 func (s *suspension) begin(now time.Duration) { s.end = now + suspensionDuration }
 
-// addReturn notes the return of peer in period. A validator can suspend long periods for its stake's share of the time.
-func (s *suspension) addReturn(now time.Duration, period uint32, epoch *epochState, peer protocol.ValidatorID) {
+// addReturn notes the return of peer. While periods are long, a validator can suspend them for its stake's share of the time.
+func (s *suspension) addReturn(now time.Duration, arePeriodsLong bool, epoch *epochState, peer protocol.ValidatorID) {
 	stake := epoch.getStake(peer)
 	if stake == 0 || now < s.nextReturnTimes[peer] {
 		return
 	}
 	s.begin(now)
-	if period >= firstLongPeriod || s.inheritedExtension > 0 {
+	if arePeriodsLong {
 		const maxIntervalFactor = 1 << 16 // prevents an overflow
 		s.nextReturnTimes[peer] = now + suspensionDuration*time.Duration(min(epoch.GetTotalStake()/stake, maxIntervalFactor))
 	}

@@ -147,6 +147,23 @@ func TestPeriodsOfVersion4EndWithoutTicks(t *testing.T) {
 	}
 }
 
+func TestRoundOfVersion4InheritsOnlyAWaitForTicksThatItsParentNeeded(t *testing.T) {
+	for parentDuration, isInherited := range map[time.Duration]bool{time.Second: false, 6 * time.Second: true} {
+		f := newFixture(t, 9)
+		f.config.GetVersion, f.withholdsTicks = func(uint64) protocol.Version { return protocol.Version4 }, true
+		f.restart()
+		f.applyBlock()
+		f.applyBlock()
+		f.receive(1, f.buildTimeoutQuorum(2, nil))
+		f.wait(parentDuration)
+		f.config.Head.Certificate.CommitPeriod = 3
+		f.applyBlock()
+		f.takeActions()
+		f.wait(12 * time.Second)
+		expectSent[*consensus.TimeoutVote](f, !isInherited, fmt.Sprint("12 s after a period of ", parentDuration))
+	}
+}
+
 func TestReturnSuspendsLongPeriodsForItsShareOfTheTime(t *testing.T) {
 	const returnInterval = 9 * 15 * time.Second // for 1/9 of stake
 	f := newVotingFixture(t, 9)
