@@ -61,5 +61,7 @@ A throwaway program drove a development network of four validators, with 250 ms 
 3. **The lab's workload and checker, and the promise check,** and so every test under faults: a halt across deadlines, and a post that races its deadline or a void on a network.
 4. **A metric** of open and overdue reservations.
 5. **Known weak points.**
+   - A reservation costs 2 of an allowance, but the stages of an allowance are one block of entries apart. A firm far over its burst can cross two stages in one block, which delays the others in its batches.
+     Stages that are two blocks apart doubled the overdraft of a plain flood, and failed two tests. Counting a reservation twice in a block's entry limit would keep it, and also bound the block's memory.
    - A listing passes tombstones until the full merge that it starts has ended ([queues.md](queues.md#wrong-guesses)).
    - Between scrubs, a wrong row of a reservation with a valid checksum is served. A block whose result depends on it differs from its header, which rebuilds the index.

@@ -28,8 +28,8 @@ type AllowanceState struct {
 	protocol.Allowance
 	used int64 // in milliTransfers
 	time protocol.Time
-	// blockCost is the most that one block can charge.
-	blockCost int64
+	// blockEntryCount is the most entries that one block can have.
+	blockEntryCount int64
 }
 
 // computeRefill returns how much of used has been refilled after elapsed.
@@ -43,7 +43,7 @@ func (s AllowanceState) computeRefill(used int64, elapsed protocol.Time) int64 {
 
 // computeExcess returns the use beyond the threshold of stage.
 func (s AllowanceState) computeExcess(stage AllowanceStage) int64 {
-	return s.used - (int64(s.Burst)+int64(stage)*s.blockCost)*milliTransfers
+	return s.used - (int64(s.Burst)+int64(stage)*s.blockEntryCount)*milliTransfers
 }
 
 // IsExhausted reports whether stage refuses the bucket's transactions.
@@ -83,10 +83,7 @@ func (e *Executor) loadAllowance(key registry.AllowanceKey, registry *registry.R
 	epoch := e.parameters.GetEpoch(height)
 	state := AllowanceState{
 		Allowance: registry.GetAllowance(key), time: timestamp,
-		blockCost: int64(min(registry.GetMaxEntries(epoch), int(registry.GetBlockLimits(epoch).Bytes)/TransferFixedBytes)),
-	}
-	if registry.Version.Rules().AllowsReservations && !key.IsOperation {
-		state.blockCost *= int64(protocol.TransferReservation.GetAllowanceCost())
+		blockEntryCount: int64(min(registry.GetMaxEntries(epoch), int(registry.GetBlockLimits(epoch).Bytes)/TransferFixedBytes)),
 	}
 	counters := allowanceCounters{charged: readCounter(getAllowanceCounter(key, counterCharged)), time: protocol.Amount(timestamp)}
 	if counters.charged > 0 {

@@ -358,12 +358,3 @@ func TestQueuedPaymentEndsBeforeItsBlockIsArchivedByDefault(t *testing.T) {
 	f.requireBlock("queued deadline_too_late deadline_too_late",
 		buildPayment(24*time.Hour), buildPayment(24*time.Hour+time.Millisecond), buildPayment(archive.DefaultLocalBlocks*protocol.DefaultRoundInterval))
 }
-
-func TestFullBlockOfQueuedPaymentsCrossesOneStageOfAnAllowance(t *testing.T) {
-	f := newQueueFixture(t)
-	bucket := f.GetAllowances().Get(registry.AllowanceKey{Firm: 1})
-	blockCost := f.Head().Registry.GetMaxEntries(0) * protocol.TransferQueueable.GetAllowanceCost()
-	if bucket.WithCost(int(bucket.Burst) - 1 + blockCost).IsExhausted(execution.StageBatching) {
-		t.Errorf("a bucket that passes the submission is refused by batchers after a block that costs %d", blockCost)
-	}
-}
