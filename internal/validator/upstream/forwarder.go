@@ -48,6 +48,8 @@ type Forwarder struct {
 	retained  map[uint64]*retainedTransaction // by the hash of the encoding
 	keyCounts map[protocol.TransferKey]int
 	byteCount int
+	// firmByteCounts divides byteCount by the signing firm.
+	firmByteCounts map[protocol.FirmID]int
 }
 
 type retainedTransaction struct {
@@ -97,7 +99,7 @@ func (e *refusalError) RetryDelay() time.Duration { return e.delay }
 func NewForwarder(validators *Validators, source *ledger.Ledger) *Forwarder {
 	return &Forwarder{
 		validators: validators, ledger: source, hashSeed: maphash.MakeSeed(),
-		retained: make(map[uint64]*retainedTransaction), keyCounts: make(map[protocol.TransferKey]int),
+		retained: make(map[uint64]*retainedTransaction), keyCounts: make(map[protocol.TransferKey]int), firmByteCounts: make(map[protocol.FirmID]int),
 	}
 }
 
@@ -113,9 +115,17 @@ func (f *Forwarder) listDeliverers() []Link {
 	return slices.DeleteFunc(f.validators.listAnswering(), func(link Link) bool { return !link.canDeliver() })
 }
 
-// CheckCapacity implements api.Backend. Each firm's own capacity is the validator's to decide.
-func (f *Forwarder) CheckCapacity(protocol.FirmID) error {
-	return f.checkRetainedBytes(maxRetainedBytes)
+// CheckCapacity implements api.Backend. A firm may hold as much as is still free, so its flood leaves capacity to the others.
+func (f *Forwarder) CheckCapacity(firm protocol.FirmID) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch freeBytes := maxRetainedBytes - f.byteCount; {
+	case freeBytes < 0:
+		return errRetainedFull
+	case f.firmByteCounts[firm] > freeBytes:
+		return fmt.Errorf("%w: the observer holds too many pending transactions of firm %d", api.ErrFirmQuota, firm)
+	}
+	return nil
 }
 
 func (f *Forwarder) checkRetainedBytes(limit int) error {
@@ -183,7 +193,9 @@ func (t *retainedTransaction) recordVerdict(result verdict, now time.Time) {
 
 // countTransaction adds transaction to the totals if sign is 1, and subtracts it if sign is -1. It needs f.mutex.
 func (f *Forwarder) countTransaction(transaction *protocol.Transaction, sign int) {
-	f.byteCount += sign * (len(transaction.Encoded) + retainedEntryBytes*transaction.EntryCount())
+	byteCount := sign * (len(transaction.Encoded) + retainedEntryBytes*transaction.EntryCount())
+	f.byteCount += byteCount
+	f.firmByteCounts[transaction.Firm] += byteCount
 	for index := range transaction.EntryCount() {
 		key := transaction.EntryKey(index)
 		if f.keyCounts[key] += sign; f.keyCounts[key] == 0 {
