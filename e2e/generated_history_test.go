@@ -1,14 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"flag"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/bls"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
@@ -56,7 +59,8 @@ func newRandomTransfer(source *rand.ChaCha8, payer protocol.FirmID) protocol.Tra
 
 // generateBatch signs its transactions, because a validator that gets a block through consensus verifies them. firstIndex counts the
 // earlier transfers. The accounts follow a permutation, so that -history-accounts/2 transfers change every account.
-func generateBatch(secrets *devnet.Network, network protocol.Network, source *rand.ChaCha8, firstIndex, transferCount int) *protocol.Batch {
+func generateBatch(secrets *devnet.Network, network protocol.Network, firstIndex, transferCount int) *protocol.Batch {
+	source := rand.NewChaCha8(protocol.Network{}.Digest("seed", []byte(strconv.Itoa(firstIndex))))
 	var encoded [][]byte
 	for ; transferCount > 0; transferCount -= historyTransactionTransfers {
 		firm := protocol.FirmID(len(encoded) % 2)
@@ -113,20 +117,21 @@ func generateHistory(t testing.TB, secrets *devnet.Network, path string, blockCo
 	require.NoError(t, ledger.Init(vfs.OS{}, path, secrets.Genesis))
 	store := require.Value(ledger.Open(vfs.OS{}, path, secrets.Genesis, nil))
 	defer store.Close()
-	source := rand.NewChaCha8([32]byte{})
 	interval := protocol.Time(secrets.Genesis.Parameters.RoundIntervalMillis)
 	timestamp := protocol.Time(time.Now().UnixMilli()) - protocol.Time(blockCount)*interval
 	manifests := make(chan protocol.Manifest, 4)
 	go func() {
 		defer close(manifests)
 		for index := range blockCount {
-			var manifest protocol.Manifest
-			for first, end := index*transferCount/blockCount, (index+1)*transferCount/blockCount; first < end; first += historyBatchTransfers {
-				batch := generateBatch(secrets, store.Network(), source, first, min(end-first, historyBatchTransfers))
-				if store.AddBatch(batch) != nil {
-					return
-				}
-				manifest = append(manifest, batch.Hash)
+			start, end := index*transferCount/blockCount, (index+1)*transferCount/blockCount
+			manifest := make(protocol.Manifest, (end-start+historyBatchTransfers-1)/historyBatchTransfers)
+			if errors.Join(parallel.CollectErrors(len(manifest), func(batchIndex int) error {
+				first := start + batchIndex*historyBatchTransfers
+				batch := generateBatch(secrets, store.Network(), first, min(end-first, historyBatchTransfers))
+				manifest[batchIndex] = batch.Hash
+				return store.AddBatch(batch)
+			})...) != nil {
+				return
 			}
 			manifests <- manifest
 		}

@@ -10,8 +10,10 @@ type Rules struct {
 	ConsensusMessageFormat uint8
 	// DefaultBlockLimits apply until governance sets others.
 	DefaultBlockLimits BlockLimits
-	// BaseEntryLimit bounds a block's entries if BlockLimits.Bytes is at most 160 MiB. Above that, the limit grows in proportion.
+	// BaseEntryLimit bounds a block's entries if BlockLimits.Bytes is at most its default. Above that, the limit grows in proportion.
 	BaseEntryLimit int
+	// ShrinksShortRounds lowers both at intervals under a second; see AdaptToInterval.
+	ShrinksShortRounds bool
 	// RequiresKeyProofs rejects add_key and rotate_validator_keys, which can register a key of another firm.
 	RequiresKeyProofs bool
 	// In one block, a firm's operations may use FirmWork units, and its stake's share of SharedWork.
@@ -149,6 +151,7 @@ var rulesByVersion = []Rules{
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 		StoresRefillAtChange:          true,
 		PreparesEarly:                 true,
+		ShrinksShortRounds:            true,
 		CommitsRoundInterval:          true,
 		HalvesFirstCommittee:          true,
 		CommitsStateTable:             true,

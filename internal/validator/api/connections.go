@@ -34,7 +34,9 @@ const (
 const (
 	maxPublicMemoryBytes = 256 << 20
 	maxMemberMemoryBytes = 1280 << 20
-	maxHeaderBytes       = 16 << 10
+	// MaxMemoryBytes is the highest Config.MemoryBytes, and its default.
+	MaxMemoryBytes = maxPublicMemoryBytes + maxMemberMemoryBytes
+	maxHeaderBytes = 16 << 10
 	// maxFrameBytes is the buffer that each HTTP/2 connection keeps for reading.
 	maxFrameBytes = 16 << 10
 )
@@ -118,6 +120,12 @@ func newConnectionTable(descriptorLimit uint64, logger *slog.Logger) *connection
 	t.members = newPool("member", min(descriptorLimit/4, maxMemberConnections), maxMemberMemoryBytes)
 	t.operator = newPool("operator", min(descriptorLimit/8, maxOperatorConnections), math.MaxInt)
 	return t
+}
+
+// limitMemory scales the pools to byteCount in all. It precedes the first connection.
+func (t *connectionTable) limitMemory(byteCount int) {
+	t.public.memoryLimit = byteCount / (MaxMemoryBytes / maxPublicMemoryBytes)
+	t.members.memoryLimit = byteCount - t.public.memoryLimit
 }
 
 // meteredListener adds each connection to a table. It does the TLS itself, so that net/http gets a meteredSocket.

@@ -47,6 +47,8 @@ type Config struct {
 	// FirmRate is the number of transfers, and separately of reads, that one firm may request in a second.
 	// The defaults are defaultFirmTransferRate and defaultFirmReadRate.
 	FirmRate int
+	// MemoryBytes bounds what the connections of members and of the public hold. The default is MaxMemoryBytes.
+	MemoryBytes int
 	// OperatorUserIDs are the local users with operator access on a listener without TLS. The default is root and this process's user.
 	OperatorUserIDs []int
 	// MonitoringKeys read the diagnosis, versions, evidence and metrics over TLS until the validator has caught up. No access key does.
@@ -121,6 +123,7 @@ func New(config Config) (*Server, error) {
 		s.wallClock = time.Now
 	}
 	s.connections = newConnectionTable(descriptorLimit, s.logger)
+	s.connections.limitMemory(cmp.Or(config.MemoryBytes, MaxMemoryBytes))
 	s.connections.getRegistry = func() *ledger.Registry { return s.ledger.Head().Registry }
 	s.connections.operatorUserIDs = config.OperatorUserIDs
 	if config.OperatorUserIDs == nil {

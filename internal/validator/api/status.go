@@ -125,12 +125,14 @@ func (s *Server) getRegistry(c *call) error {
 	}
 	head := s.ledger.Head()
 	source := head.Registry
+	limits, _ := source.ComputeBlockLimits(&s.genesis.Parameters, s.genesis.Parameters.GetEpoch(head.Header.Height+1))
+	futureLimits, _ := source.ComputeBlockLimits(&s.genesis.Parameters, math.MaxUint64)
 	registry := wire.Registry{
 		Height: head.Header.Height, GovernanceSequence: source.GovernanceSequence,
 		NextFirm: protocol.FirmID(len(source.Firms)), NextValidator: protocol.ValidatorID(len(source.Validators)),
 		Beacon: source.Beacon, PendingChanges: s.listPendingChanges(head), ProtocolVersion: source.Version, SettlementAgents: source.SettlementAgents,
 		Supervisors: source.Supervisors,
-		BlockLimits: source.GetBlockLimits(s.genesis.Parameters.GetEpoch(head.Header.Height + 1)), FutureBlockLimits: source.GetBlockLimits(math.MaxUint64),
+		BlockLimits: limits, FutureBlockLimits: futureLimits,
 	}
 	registry.AgentTotals = make(map[protocol.Currency]wire.AgentTotals)
 	for _, agent := range source.SettlementAgents {

@@ -75,3 +75,26 @@ func TestBlockLimitsChangeFromSecondNextEpoch(t *testing.T) {
 		f.CommitUntil(f.genesis.Parameters.GetLastHeight(epoch))
 	}
 }
+
+func TestDefaultBlockLimitsFollowTheRoundInterval(t *testing.T) {
+	f := newFixture(t, smallLimits)
+	for _, step := range []struct {
+		action                          protocol.Action
+		expectedMiB, expectedEntryCount int
+	}{
+		{ledgertest.BuildIntervalChange(999), 40, 65_536}, {ledgertest.BuildIntervalChange(1000), 160, 507_904},
+		{ledgertest.BuildIntervalChange(250), 40, 65_536}, {ledgertest.BuildLimitChange(80<<20, 100), 80, 147_456},
+	} {
+		f.RequireResult(protocol.ResultSettled, f.BuildGovernance(step.action))
+		parameters := &f.genesis.Parameters
+		height := parameters.GetFirstHeight(parameters.GetEpoch(f.Head().Header.Height) + protocol.ChangeDelayEpochs)
+		f.CommitUntil(height - 3)
+		proposed, proposedEntryCount, lastEntryCount := f.GetBlockLimits(height), f.GetMaxEntries(height), f.GetMaxEntries(height-1)
+		f.CommitUntil(height - 1)
+		limits, entryCount := f.getChildLimits(nil)
+		if int(limits.Bytes) != step.expectedMiB<<20 || entryCount != step.expectedEntryCount || proposed != limits || proposedEntryCount != entryCount || lastEntryCount == entryCount {
+			t.Errorf("height %d allows %+v and %d entries, after %d; its proposer uses %+v and %d; expected %d MiB and %d",
+				height, limits, entryCount, lastEntryCount, proposed, proposedEntryCount, step.expectedMiB, step.expectedEntryCount)
+		}
+	}
+}

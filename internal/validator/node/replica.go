@@ -186,6 +186,8 @@ func (n *replica) startTasks(parent context.Context, config api.Config, listener
 	config.Ledger, config.Backend, config.Logger, config.WallClock = n.ledger, n.role, n.logger, n.options.WallClock
 	config.FirmRate, config.MonitoringKeys = n.config.FirmRequestsPerSecond, n.config.MonitoringKeys
 	config.Registerer, config.Metrics = n.metrics.registry, n.metrics.newHandler(n.metrics.registry)
+	memory := readMemoryBudget(n.logger)
+	config.MemoryBytes = memory.getAPIBytes()
 	server, err := api.New(config)
 	if err != nil {
 		return nil, err
@@ -199,7 +201,7 @@ func (n *replica) startTasks(parent context.Context, config api.Config, listener
 	tasks.Go(func() error { return n.runBackfill(ctx) })
 	tasks.Go(func() error { return n.runHistory(ctx) })
 	tasks.Go(func() error { return n.runForkDetection(ctx) })
-	tasks.Go(func() error { limitHeapGrowth(ctx); return nil })
+	tasks.Go(func() error { memory.limitHeapGrowth(ctx); return nil })
 	tasks.Go(func() error { return n.metrics.resources.run(ctx) })
 	tasks.Go(func() error {
 		select {

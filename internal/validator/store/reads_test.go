@@ -27,7 +27,7 @@ func TestSlowReadsOverlap(t *testing.T) {
 			readCount++
 			return nil
 		}))
-		if elapsed, limit := time.Since(startTime), (count/maxStartedReads+1)*latency; readCount != count || elapsed > limit {
+		if elapsed, limit := time.Since(startTime), (count/maxStartedReads+minSlowReads)*latency; readCount != count || elapsed > limit {
 			t.Errorf("%d reads take %s, expected %d in at most %s", readCount, elapsed, count, limit)
 		}
 	})
@@ -38,4 +38,15 @@ func TestReadsEndAtTheFirstError(t *testing.T) {
 	if err := RunReads(5, func(int) {}, func(int) error { readCount++; return ErrDamaged }); !errors.Is(err, ErrDamaged) || readCount != 1 {
 		t.Errorf("%d reads end with %v, expected 1 and %v", readCount, err, ErrDamaged)
 	}
+}
+
+func TestInterruptedCachedReadsStartNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, RunReads(2000, func(index int) { t.Fatalf("read %d is started", index) }, func(index int) error {
+			if index%200 == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		}))
+	})
 }
