@@ -1,4 +1,4 @@
-# The memory bounds add up to more than 4 GiB (reduced, still open)
+# The memory bounds add up to more than 4 GiB (met in short rounds, open in long ones)
 
 - **Found by** a model's reading. It is a sum of bounds, and was not shown on real processes.
 - **Cause.** Each bound was compared with the documented 4 GiB by itself, and an execution's was underestimated. One of 1,048,000 transfers of 200 bytes measured 940 MiB:
@@ -36,7 +36,33 @@ Executions share batches with each other and with the uncertified ones, so the s
 **Cost.** A default block carries at most 262,000 transfers/s, so a backlog at 250,000/s clears slowly. `capacity-4-files` was not measured again. An overdrawn firm reaches each
 allowance stage after half as many entries. A live heap of 3 to 4 GiB is collected up to three times as often.
 
-**Remedy.** `set_block_limits` with 16 MiB allows 372,827 entries and about 200 MiB of uncertified batches, so the heap of all is about 4,000 MiB. Such a block holds about four rounds of 4,000 transfers/s of 500 bytes.
+## Version 5
+
+The first test failed once the state table existed, with 5,649 MiB. It took the size of an entry from a block of one transfer, whose three allowance counters then counted for every entry. That was an error of the
+estimate, but the sum also omitted real memory: a reservation's three state rows, the index's retained blocks, the queue of submissions and the caches. The test now takes the difference between two entries and one, for a reservation, and adds the rest.
+
+| Bound, in MiB | 160 MiB and 524,288 entries | 40 MiB and 81,920 entries |
+| --- | --- | --- |
+| Four executions and the own proposal | 3,292 | 574 |
+| Uncertified batches and submissions | 2,204 | 654 |
+| Four blocks that the index retains | 1,168 | 182 |
+| Filters and caches | 477 | 477 |
+| The API's pools | 1,536 | 1,536 |
+| **Heap, with the collector's headroom** | 11,280 | 3,765 |
+
+**At intervals under 1 s, the second column is now the default.** A block of 250 ms needs an eighth of the entries for the same rate, and keeps a quarter of the bytes for large transfers. Allowances keep the long rounds' full block,
+so their tolerance does not change with the interval. The cost is a step at 1 s: rounds of 999 ms carry 65,000/s by default.
+
+| Option | Why not |
+| --- | --- |
+| 48 MiB and 98,304 entries at every interval | Built first. It meets the bound with a higher charge for small transfers, but 2 s rounds then carry 41,000/s instead of 254,000 |
+| For 2 s rounds, pools that yield to the ledger's live heap | By the first column, the ledger alone has 7,141 MiB |
+| For 2 s rounds, fewer executions and a charge of a batch's whole memory | Three executions, one block of batches and the retained blocks are still over 4,000 MiB without the API |
+
+The runtime also gets a soft limit of 4 GiB or the cgroup's limit, less 128 MiB, because it retains free pages above its heap goal. The limit is lifted once the live heap leaves under 10%, so that a host with raised block limits does
+not collect continuously. In a smaller cgroup the API's pools shrink to as little as 384 MiB, which keeps the bound down to about 2.8 GiB. Below that the validator warns.
+
+All of this is a sum of estimates. No process was driven to these bounds, and none ran in a limited cgroup.
 
 **Tests.** `TestExecutionsAtTheBlockLimitFitTheDocumentedMemory`, `TestEntryLimitIsHalvedFromTheFirstHeightOfVersion4`, `TestRequireRejectsAManifestAboveTheEntryLimit` and `TestSendersShareTheEntryLimitOfABlock`.
-`TestExecutionsWithOwnProposalAndUncertifiedBatchesFitTheDocumentedMemory` is expected to fail.
+`TestExecutionsOfLongRoundsFitTheDocumentedMemory` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"slices"
@@ -169,6 +170,15 @@ func TestFrameScannerFindsHeadersAtAnySplit(t *testing.T) {
 		}
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("chunks of %d bytes give %v, expected %v", length, actual, expected)
+		}
+	}
+}
+
+func TestPoolsShareTheConfiguredMemory(t *testing.T) {
+	table := newConnectionTable(1024, slog.New(slog.DiscardHandler))
+	for byteCount, expected := range map[int][2]int{MaxMemoryBytes: {maxPublicMemoryBytes, maxMemberMemoryBytes}, 384 << 20: {64 << 20, 320 << 20}} {
+		if table.limitMemory(byteCount); [2]int{table.public.memoryLimit, table.members.memoryLimit} != expected {
+			t.Errorf("%d bytes give pools of %d and %d, expected %v", byteCount, table.public.memoryLimit, table.members.memoryLimit, expected)
 		}
 	}
 }

@@ -168,3 +168,20 @@ func TestLostCheckpointsAreRebuiltFromTheArchive(t *testing.T) {
 	(&variedHistory{fixture: f}).importCheckpoint(synced)
 	h.completeFromPeer(t, synced, expected, "after a sync from the rebuilt checkpoints")
 }
+
+func TestStateImportLeavesNoMergeOfBalancesDue(t *testing.T) {
+	t.Parallel()
+	h := newLongHistory(t)
+	for height := 0; height < 70; height += 3 {
+		f := h.openEmpty()
+		f.catchUp(h.blocks[:height])
+		h.importCheckpoint(f)
+		runCounts := make(map[uint8]int)
+		for _, run := range require.Value(f.directory.loadRestartPoint(f.genesis, false)).files.Balances {
+			if runCounts[run.Level]++; runCounts[run.Level] == 4 {
+				t.Errorf("from height %d, the import leaves 4 runs of level %d", height, run.Level)
+			}
+		}
+		require.NoError(t, f.Close())
+	}
+}
