@@ -32,3 +32,10 @@ No run showed a fork, a changed position or a wrong balance.
 - **The validators wait for a core.** One gets about 0.55 of a vCPU there, and needs 0.4 at 4,000/s.
 - **The overload became a collapse.** Validators received 6 MB/s of batches while 3.7 MB/s were certified. The largest firm's gateway was short of CPU time, and its share of the rate fell to 15 to 50 kB/s and stayed there.
 - **At 4,000/s, slow gateways make the p99.** The slowest 1% waited 1.7 s for a proposal and 1.5 s for the answer. The Go client stayed with its first validator until that lagged by a second, so see [client-delay.md](client-delay.md).
+
+## The questions after that work
+
+2. **Do the main job and its halt now meet their targets on 2,000 validators, with the Go client, and with sites?** The simulator showed neither the p99 of 59 s before the fault nor the waits for batches in the drain.
+3. **What is left at 250 ms rounds, with and without jitter, and at which rate do these hosts saturate?** The gains in CPU time were measured among at most 32 validators, and tick votes only in simulation.
+
+Five runs on 250 hosts and a collector, the cluster of the first table. All but the first are shortened.
