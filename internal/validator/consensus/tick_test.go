@@ -31,6 +31,29 @@ func newTickFixture(t *testing.T) *fixture {
 	return f
 }
 
+func newVersion4TickFixture(t *testing.T) *fixture {
+	f := newFixture(t, 9)
+	f.config.GetVersion, f.withholdsTicks = func(uint64) protocol.Version { return protocol.Version4 }, true
+	f.restart()
+	f.applyBlock()
+	f.applyBlock()
+	return f
+}
+
+// newLongPeriodFixture returns a voting fixture whose head needed the extension of longPeriod.
+func newLongPeriodFixture(t *testing.T, longPeriod uint32) *fixture {
+	f := newVotingFixture(t, 9)
+	f.receive(1, f.buildTimeoutQuorum(longPeriod-2, nil))
+	f.wait(20 * time.Second)
+	f.receive(1, f.buildTimeoutQuorum(longPeriod-1, nil))
+	f.wait(6 * time.Second)
+	f.config.Head.Certificate.CommitPeriod = longPeriod
+	f.applyBlock()
+	f.config.Head.Certificate.CommitPeriod = 0
+	f.takeActions()
+	return f
+}
+
 func TestTimeoutVoteNeedsAValidQuorumOfTheLastTick(t *testing.T) {
 	f := newTickFixture(t)
 	roundPeriod := f.getRoundPeriod()
@@ -132,11 +155,7 @@ func TestOutageEndsTheWaitForTicks(t *testing.T) {
 
 // Validators of the previous release send no ticks.
 func TestPeriodsOfVersion4EndWithoutTicks(t *testing.T) {
-	f := newFixture(t, 9)
-	f.config.GetVersion, f.withholdsTicks = func(uint64) protocol.Version { return protocol.Version4 }, true
-	f.restart()
-	f.applyBlock()
-	f.applyBlock()
+	f := newVersion4TickFixture(t)
 	for period, tickWait := range []time.Duration{0, time.Second, 3 * time.Second, 7 * time.Second} {
 		f.takeActions()
 		f.wait(tickWait + 2*time.Second)
@@ -149,11 +168,7 @@ func TestPeriodsOfVersion4EndWithoutTicks(t *testing.T) {
 
 func TestRoundOfVersion4InheritsOnlyAWaitForTicksThatItsParentNeeded(t *testing.T) {
 	for parentDuration, isInherited := range map[time.Duration]bool{time.Second: false, 6 * time.Second: true} {
-		f := newFixture(t, 9)
-		f.config.GetVersion, f.withholdsTicks = func(uint64) protocol.Version { return protocol.Version4 }, true
-		f.restart()
-		f.applyBlock()
-		f.applyBlock()
+		f := newVersion4TickFixture(t)
 		f.receive(1, f.buildTimeoutQuorum(2, nil))
 		f.wait(parentDuration)
 		f.config.Head.Certificate.CommitPeriod = 3
@@ -207,37 +222,20 @@ func TestLateBatchesDoNotDelayLaterTicks(t *testing.T) {
 }
 
 func TestRoundInheritsOnlyAnExtensionThatItsParentNeeded(t *testing.T) {
-	const longPeriod = 16
-	f := newVotingFixture(t, 9)
-	f.receive(1, f.buildTimeoutQuorum(longPeriod-2, nil))
-	f.wait(20 * time.Second)
-	f.receive(1, f.buildTimeoutQuorum(longPeriod-1, nil))
-	f.wait(6 * time.Second)
-	f.config.Head.Certificate.CommitPeriod = longPeriod
+	f := newLongPeriodFixture(t, 16)
 	for range 2 {
-		f.applyBlock()
-		f.config.Head.Certificate.CommitPeriod = 0
-		f.takeActions()
 		f.wait(14 * time.Second)
 		expectSent[*consensus.TimeoutVote](f, false, "14 s after a block that needed an extension")
+		f.applyBlock()
 	}
-	f.applyBlock()
 	f.applyBlock()
 	f.wait(6 * time.Second)
 	expectSent[*consensus.TimeoutVote](f, true, "6 s after a block that needed none")
 }
 
 func TestReturnSuspendsAnInheritedExtensionForItsShareOfTheTime(t *testing.T) {
-	const longPeriod = 128
 	for returnCount, isSuspended := range map[int]bool{1: true, 2: false} {
-		f := newVotingFixture(t, 9)
-		f.receive(1, f.buildTimeoutQuorum(longPeriod-2, nil))
-		f.wait(20 * time.Second)
-		f.receive(1, f.buildTimeoutQuorum(longPeriod-1, nil))
-		f.wait(6 * time.Second)
-		f.config.Head.Certificate.CommitPeriod = longPeriod
-		f.applyBlock()
-		f.takeActions()
+		f := newLongPeriodFixture(t, 128)
 		f.receive(1, &consensus.StatusRequest{})
 		if returnCount == 2 {
 			f.wait(16 * time.Second)
