@@ -263,13 +263,14 @@ func listFirstTargets[T consensus.Message](f *fixture) []protocol.ValidatorID {
 
 func TestCollectorsOfANewVoteDoNotDependOnEarlierResends(t *testing.T) {
 	listTargets := func(resendDuration time.Duration) (tickTargets, timeoutTargets []protocol.ValidatorID) {
-		f := newVotingFixture(t, 90)
+		const validatorCount = 300 // The collectors then fill several windows.
+		f := newVotingFixture(t, validatorCount)
 		f.withholdsTicks = true
 		f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
 		f.wait(resendDuration)
 		f.takeActions()
-		f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), 1, 90))
-		f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), lastTick, 90))
+		f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), 1, validatorCount))
+		f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), lastTick, validatorCount))
 		return listFirstTargets[*consensus.TickVote](f), listFirstTargets[*consensus.TimeoutVote](f)
 	}
 	earlyTick, earlyTimeout := listTargets(3 * time.Second)
