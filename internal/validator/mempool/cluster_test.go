@@ -45,6 +45,8 @@ type cluster struct {
 	// discardHook, unless it is nil, runs when a validator releases disk space.
 	discardHook   atomic.Pointer[func(protocol.ValidatorID)]
 	lagBlockCount atomic.Uint64
+	// lagHook, unless it is nil, replaces the next call of getLag.
+	lagHook atomic.Pointer[func() uint64]
 	// certifiedCounts counts the copies of each transaction in certified batches.
 	certifiedCounts map[protocol.TransferKey]int
 }
@@ -75,11 +77,18 @@ func (c *cluster) startFetcher(id protocol.ValidatorID) *catchup.Fetcher {
 	return fetcher
 }
 
+func (c *cluster) getLag() uint64 {
+	if hook := c.lagHook.Swap(nil); hook != nil {
+		return (*hook)()
+	}
+	return c.lagBlockCount.Load()
+}
+
 func (c *cluster) startValidator(id protocol.ValidatorID) {
 	logger, keys := slog.New(slog.DiscardHandler), c.secrets.Validators[id]
 	opened := require.Value(ledger.Open(observedFS{FS: vfs.OS{}, onDiscard: func() { c.onDiscard(id) }}, filepath.Join(c.t.TempDir(), "data"), c.secrets.Genesis, logger))
 	c.t.Cleanup(func() { require.NoError(c.t, opened.Close()) })
-	pool := mempool.New(mempool.Config{Messenger: c.Transports[id], Fetcher: c.startFetcher(id), Ledger: opened, GetLag: c.lagBlockCount.Load, GetLinkRate: c.Transports[id].GetSendRate, Logger: logger})
+	pool := mempool.New(mempool.Config{Messenger: c.Transports[id], Fetcher: c.startFetcher(id), Ledger: opened, GetLag: c.getLag, GetLinkRate: c.Transports[id].GetSendRate, Logger: logger})
 	c.t.Cleanup(pool.Close)
 	pool.SetValidators(&c.secrets.Genesis.Snapshot, &mempool.Identity{ID: id, SigningKey: keys.Signing})
 	c.pools, c.ledgers = append(c.pools, pool), append(c.ledgers, opened)

@@ -215,11 +215,15 @@ func consumeChannel[T any](ctx context.Context, channel <-chan T, handle func(T)
 }
 
 func (p *Pool) handleTimer(time.Time) {
+	height := p.config.Ledger.Head().Header.Height
 	lag, linkRate := dataplane.LagChanged{BlockCount: p.config.GetLag()}, float64(p.config.GetLinkRate())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delay := p.readClock() - p.timerDeadline
-	p.handleEvent(lag)
+	// The lag counts from the head. After a commit, OnCommit reports the new one.
+	if height == p.config.Ledger.Head().Header.Height {
+		p.handleEvent(lag)
+	}
 	p.handleEvent(dataplane.ClockRead{Sequence: uint64(p.config.GetTime().UnixMicro())})
 	p.timerDeadline = time.Duration(1<<63 - 1)
 	p.handleEvent(dataplane.Tick{LinkRate: linkRate, Delay: delay})
