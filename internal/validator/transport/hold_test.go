@@ -47,6 +47,16 @@ func TestDenseDataLeavesTogetherWithOneLength(t *testing.T) {
 	})
 }
 
+func TestFirstHeldMessageWakesTheSenderToSetItsTimer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender := newDenseSender(t)
+		<-sender.wakeSender
+		if sender.Send(Data, 1, []byte("shard")); len(sender.wakeSender) == 0 {
+			t.Error("the sender would sleep until its next maintenance")
+		}
+	})
+}
+
 func TestHoldDelaysNoVoteNoOtherPeerAndNoFullTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sender, shard := newDenseSender(t), make([]byte, MaxPayload)

@@ -32,6 +32,8 @@ type testSocket struct {
 	transport.Socket
 	network *testNetwork
 	address netip.AddrPort
+	// lastRead is erased by the next Read, as the host's socket overwrites it.
+	lastRead []transport.Packet
 }
 
 func getAddress(index int) netip.AddrPort {
@@ -52,12 +54,11 @@ func (s *testSocket) Read(packets []transport.Packet) (int, error) {
 	s.network.mutex.Lock()
 	defer s.network.mutex.Unlock()
 	queue := s.network.queues[s.address.Port()]
-	count := min(len(queue), len(packets))
-	for index, packet := range queue[:count] {
-		packet.Data = append(packets[index].Data[:0], packet.Data...)
-		packets[index] = packet
+	for _, packet := range s.lastRead {
+		clear(packet.Data)
 	}
-	s.network.queues[s.address.Port()] = queue[count:]
+	count := copy(packets, queue)
+	s.lastRead, s.network.queues[s.address.Port()] = queue[:count], queue[count:]
 	return count, nil
 }
 
@@ -135,11 +136,16 @@ func TestDelayJitterLossAndOrder(t *testing.T) {
 	}
 }
 
-// testSocket overwrites the packets of its previous Read, as the host's socket does.
 func TestHeldPacketsOutliveTheSocketsBuffers(t *testing.T) {
+	for _, conditions := range []scenario.Network{{}, {SiteBandwidthMbit: 100}} {
+		requireIntactHeldPackets(t, conditions)
+	}
+}
+
+func requireIntactHeldPackets(t *testing.T, conditions scenario.Network) {
 	synctest.Test(t, func(t *testing.T) {
 		const packetCount = 3 * transport.ReadBatchPackets / 2
-		network := newTestNetwork(scenario.Network{})
+		network := newTestNetwork(conditions)
 		packets, seenCounts := make([]transport.Packet, 8), make([]int, packetCount)
 		for range 3 {
 			network.send(0, 1, packetCount)
