@@ -29,6 +29,19 @@ At 250 ms rounds and 12,000 transfers/s, half from one firm whose gateway has 50
 With no slow growth after a wait for workers, a flood raised the other firms' p99 to 4.0 to 5.4 s on three seeds, against 3.5 to 4.4 before. So only a slow quorum alone starts none, which gives 4.2 to 4.4 s.
 The rest is the cost of the quorum delay, which shows a queue later than the own wait does. Without that rule, two drains took 36 and 54 s instead of 24 and 34, and the p99 at 250 ms rounds was 8.9 s instead of 2.2.
 
+**That cost broke the fair share.** On 2 of 12 seeds of `TestBurstOfOneFirmDoesNotDelayOthers`, the other firms lost more than a round. The senders held the quorum's queue at 0.4 s, so the slowest quarter had 1 to 2 s.
+No batch then got its 80% of answers, each waited a repair time more, and a slow proposer omitted the batches in its queue. The drain is that of 32 validators with one host at 50%; the gateway has 50% too, at 250 ms rounds.
+
+| The own wait counts | Other firms' p99, 12 seeds | Drain, mean of seeds 1 to 4; of 5 to 8 | Starved gateway's p99, 2 seeds |
+| --- | --- | --- | --- |
+| Up to the quorum's queue | 3.6 to 4.7 s | 24; 28 s | 3.2, 2.5 s |
+| Up to twice that | 3.6 to 4.6 s | | |
+| **Up to three times that** | 3.5 to 4.2 s | 27; 25 s | 3.2, 2.5 s |
+| Wholly, once the quorum has 0.2 s | 3.5 to 4.8 s | 24 s | 3.2, 2.5 s |
+| Always | 3.5 to 3.9 s | 28 s | 5.3, 2.5 s |
+
+**A waiting copy of a validated batch proves nothing.** Any sender can claim a batch's prefix, so in an overload one could have made all validators outpaced, and none would have proposed in period 0.
+
 **Deferrals delayed transfers that were no copies.** Any backlog of a firm made the other validators defer its transfers by 3 s or more. But a queue admits only a second of its rate, so those had been refused,
 and nobody else had them. A firm's backlog is now stated once its transactions wait 2 s. The simulator showed little difference, and real processes did.
 

@@ -163,13 +163,15 @@ func (c *Core) maintainParts() {
 
 // estimateQuorumWait returns this validator's wait for a worker, as far as a quorum may have it too.
 func (c *Core) estimateQuorumWait() time.Duration {
+	// The quorum delay shows a queue late, and omits the slowest third of stake, without which no batch is confirmed.
+	const maxWaitFactor = 3
 	wait := c.validation.getLongestWait(c.now)
 	switch {
 	case c.reception.isOutpaced():
 		return 0
 	case c.now-c.capacity.latestDelayTime < quorumDelayLifetime:
 		quorumDelay := max(c.capacity.latestDelay, c.now-c.window.findOldestRequest())
-		return min(wait, max(quorumDelay-c.capacity.getBaseDelay(), 0))
+		return min(wait, maxWaitFactor*max(quorumDelay-c.capacity.getBaseDelay(), 0))
 	}
 	return wait
 }

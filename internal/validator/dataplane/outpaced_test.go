@@ -49,12 +49,12 @@ func TestWaitingCopyOfAHeldBatchOutpacesNoValidator(t *testing.T) {
 	}
 }
 
-func TestOwnWaitForAWorkerCountsOnlyUpToTheQuorumDelay(t *testing.T) {
+func TestOwnWaitForAWorkerCountsOnlyUpToThreeTimesTheQuorumsQueue(t *testing.T) {
 	const excess = 100 * time.Millisecond
 	c, _ := newSlowCore(false)
 	c.capacity.recordQuorumDelay(c.capacity.getBaseDelay() + excess)
-	if wait := c.estimateQuorumWait(); wait != excess {
-		t.Errorf("the quorum's wait is %v, expected %v", wait, excess)
+	if wait := c.estimateQuorumWait(); wait != 3*excess {
+		t.Errorf("the quorum's wait is %v, expected %v", wait, 3*excess)
 	}
 }
 

@@ -74,7 +74,17 @@ func TestTenTimesPeakLoadIsRefusedAndLatencyRecovers(t *testing.T) {
 }
 
 func TestBurstOfOneFirmDoesNotDelayOthers(t *testing.T) {
+	requireFairShareInBurst(t, newControlScenario(t))
+}
+
+// With this seed, the senders ignored a queue of 2 s at the slowest quarter of the validators.
+func TestBurstOfOneFirmLeavesNoLongQueueAtSlowerValidators(t *testing.T) {
 	scenario := newControlScenario(t)
+	scenario.Seed = 6
+	requireFairShareInBurst(t, scenario)
+}
+
+func requireFairShareInBurst(t *testing.T, scenario Scenario) {
 	scenario.CoresPerHost = 3
 	// The clients of firm 3 then share a gateway with the flood.
 	scenario.Faults = []Fault{{Kind: FaultKill, Start: 12 * time.Second, Duration: 16 * time.Second, Firms: []protocol.FirmID{3}}}
