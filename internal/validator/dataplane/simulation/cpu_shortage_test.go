@@ -15,9 +15,7 @@ func TestWorkShrinksWhileTheCPUIsShort(t *testing.T) {
 		Phases: []Phase{{Duration: 60 * time.Second, Rate: 200}}, ClientTimeout: 5 * time.Second, UsesAnyValidator: true,
 	}
 	result := runScenario(t, scenario)
-	// The first certified block may have been proposed before the load, so it needs no transfer.
-	firstBlockTime := result.ComputeResumptionTime(0)
-	if gap := max(firstBlockTime, result.ComputeLongestGap(firstBlockTime, scenario.computeLoadEnd())); gap > 3*roundInterval {
+	if gap := result.ComputeLongestGap(0, scenario.computeLoadEnd()); gap > 3*roundInterval {
 		t.Errorf("violation of %s: blocks were %v apart, expected at most %v", CheckUsualLatency, gap, 3*roundInterval)
 	}
 }
