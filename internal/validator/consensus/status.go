@@ -23,6 +23,11 @@ const (
 	PhaseApplying   Phase = "applying"    // the certified block's data, or the local disk
 )
 
+// WaitsForStake reports whether the phase lasts until enough validators vote or reply.
+func (p Phase) WaitsForStake() bool {
+	return p == PhaseRestarting || p == PhaseSelecting || p == PhasePreparing || p == PhaseCommitting || p == PhaseTimedOut
+}
+
 // Counters count from process start.
 type Counters struct {
 	// Rounds counts the rounds decided here, which excludes blocks from catch-up.

@@ -164,8 +164,7 @@ func (n *node) Diagnose() client.Diagnosis {
 	}
 	if !diagnosis.IsAdvancing || !n.MayShowHead() {
 		diagnosis.Causes = append(diagnosis.Causes, listStallCauses(&diagnosis)...)
-		if n.isStalled() && !status.IsDiskEmpty && (status.Phase == consensus.PhaseTimedOut || status.Phase == consensus.PhaseRestarting) &&
-			protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
+		if n.isStalled() && !status.IsDiskEmpty && status.Phase.WaitsForStake() && protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
 			diagnosis.Causes = append(diagnosis.Causes, "Enough stake is reachable, but too little of it votes. "+
 				"A reachable validator may be slow, may still be catching up, or may have an empty data directory; only its own status says which.")
 		}

@@ -194,7 +194,7 @@ func (n *node) applyCertifiedBlock(ctx context.Context, request consensus.ApplyB
 	execution, err := n.obtainExecution(heightContext, request.Hash, &request.Block.Block, request.Holders)
 	if err != nil {
 		if heightContext.Err() != nil || n.ledger.Head().Header.Height >= height {
-			return nil
+			return nil //nolint:nilerr // The validator is stopping, or catch-up has applied the block.
 		}
 		return fmt.Errorf("execute certified block %d: %w", height, err)
 	}
