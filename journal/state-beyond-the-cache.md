@@ -19,7 +19,7 @@ Both builds below therefore had `minCapacity` and `minSurgeLoad` raised to 60 MB
 | After | 20,000/s | All | 0.70 s | 15.3 kB in 2.4 requests | 6.3 |
 | After | 30,000/s | All | 1.7 s | 14.1 kB in 2.4 requests | 9.0 |
 
-The last row is 78% of the limit at depth 128. Both builds ran on files that the new merge rule had written, which favors the old one.
+The older IDs were in one run; a second would add a read. The last row is 78% of the limit at depth 128. Both builds ran on files that the new merge rule had written, which favors the old one.
 
 ## Changes
 
@@ -31,7 +31,7 @@ The large runs have all changes together. Their own gains are counts on a simula
 | A filter that is not resident is not read | One read for such a run instead of two if it has the key, and one either way if not |
 | All runs merge into one when the later runs' filters reach 96 MiB | Only the oldest run lacks a filter, so 100 cold lookups take at most 110 requests at any size (`TestMapBeyondItsFilterMemory...`). It rewrites 3.5 GB every 26 minutes at 20,000/s |
 | A prediction uses the nearest known bucket | Under 1.35 reads for a lookup after 1,000 searches in 1,560 buckets. Before, each of 1.5 million buckets needed its own search after a restart |
-| An import finishes its merge of balances, with a tournament tree | One pass over 87 runs instead of three. Closing the ledger abandoned that merge, and catch-up then searched every run |
+| An import finishes its merge of balances, with a tournament tree | One pass over 87 runs instead of three. By reading, closing the ledger abandoned that merge, and catch-up then searched every run |
 
 - **More filter memory** was the obvious option. Size tiers hold up to three copies of an account, so 200 million need about 1 GiB, and the oldest run's filter rejects almost nothing.
 - **A goroutine for each read** needs a thread for each, and io_uring needs a library and is often forbidden in containers. Neither was built.

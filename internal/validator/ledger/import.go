@@ -228,7 +228,7 @@ func (m *importer) startTableWrite(write func() error) {
 func (m *importer) startBalanceWrite() {
 	balances := m.balances
 	m.balances, m.hasImportedBalances = nil, true
-	m.startTableWrite(func() error { return m.index.AddBalances(balances) })
+	m.startTableWrite(m.index.PrepareBalances(balances))
 }
 
 func (m *importer) ClearStateTable() error {

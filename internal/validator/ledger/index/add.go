@@ -91,10 +91,16 @@ func (v *View) AddSummary(row BlockRow, rowCount uint64) (*View, error) {
 
 // AddBalances stores the balances of distinct accounts, in Key and Value, and overwrites balances. It is for an
 // import: no block may await a Flush, and no batch may have a prefetch.
-func (x *Index) AddBalances(balances []sortedruns.Record) error {
+func (x *Index) AddBalances(balances []sortedruns.Record) error { return x.PrepareBalances(balances)() }
+
+// PrepareBalances is the part of AddBalances that changes no state, and so may overlap an earlier write. The caller calls write for the rest.
+func (x *Index) PrepareBalances(balances []sortedruns.Record) (write func() error) {
 	for index := range balances {
 		balances[index].Key = x.HashAccount(protocol.AccountID(balances[index].Key))
 	}
-	x.balanceCache.addBalances(balances)
-	return x.balances.Add(balances)
+	balances = sortedruns.SortRecords(balances)
+	return func() error {
+		x.balanceCache.addBalances(balances)
+		return x.balances.AddSorted(balances)
+	}
 }

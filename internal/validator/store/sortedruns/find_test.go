@@ -1,6 +1,7 @@
 package sortedruns
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 )
@@ -105,5 +107,39 @@ func TestMergeOfManyRunsKeepsTheNewestValues(t *testing.T) {
 		if len(index.runs) != 1 || index.runs[0].RecordCount != uint64(len(expected)) || !maps.Equal(actual, expected) {
 			t.Fatalf("%d runs become %d, in which %d keys are found, expected 1 with the newest values of %d", runCount, len(index.runs), len(actual), len(expected))
 		}
+	}
+}
+
+func TestFailedMergeKeepsItsInputs(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(6, 6)), memfs.New()
+	index, keys := openIndex(t, disk, Options{FanIn: 2, KeepsNewest: true, FilterMemoryBytes: 1 << 20}, nil), make([]uint64, 8*recordsPerChunk)
+	for range 2 {
+		records := make([]Record, len(keys))
+		for slot := range records {
+			keys[slot] = random.Uint64()
+			records[slot] = Record{Key: keys[slot], Value: uint64(slot)}
+		}
+		require.NoError(t, index.Add(records))
+	}
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	cancelErr := index.Merge(cancelled)
+	pages := &index.runs[0].pages
+	offset, original := pages.Offset+int64(index.runs[0].countPages()/2)*pageBytes, make([]byte, 8)
+	require.Value(pages.File.ReadAt(original, offset))
+	require.Value(pages.File.WriteAt(make([]byte, 8), offset))
+	if damageErr := index.Merge(t.Context()); !errors.Is(cancelErr, context.Canceled) || !errors.Is(damageErr, store.ErrDamaged) || len(index.runs) != 2 {
+		t.Fatalf("merges fail with %v and %v, and leave %d runs, expected a cancellation, damage and 2", cancelErr, damageErr, len(index.runs))
+	}
+	require.Value(pages.File.WriteAt(original, offset))
+	require.NoError(t, index.Merge(t.Context()))
+	foundCount := 0
+	require.NoError(t, index.FindNewest(keys, func(keyIndex int, value uint64) {
+		if value == uint64(keyIndex) {
+			foundCount++
+		}
+	}))
+	if foundCount != len(keys) || len(index.runs) != 1 || index.runs[0].RecordCount != uint64(2*len(keys)) {
+		t.Errorf("%d runs have %d of the newest keys, expected 1 with %d", len(index.runs), foundCount, len(keys))
 	}
 }

@@ -157,11 +157,13 @@ func (x *Index) createRun(ctx context.Context, inputs []*run, level uint8, maxRe
 }
 
 // Add writes records, in any order, as the newest run. The file is synced, but not its directory.
-func (x *Index) Add(records []Record) error {
+func (x *Index) Add(records []Record) error { return x.AddSorted(SortRecords(records)) }
+
+// AddSorted is Add for a result of SortRecords.
+func (x *Index) AddSorted(records []Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	records = SortRecords(records)
 	return x.createRun(context.Background(), nil, 0, uint64(len(records)), func() (record Record, exists bool, _ error) {
 		if exists = len(records) > 0; exists {
 			record, records = records[0], records[1:]

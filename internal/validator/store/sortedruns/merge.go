@@ -5,13 +5,15 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 const (
 	// baseLevel is that of a merge of all runs of a map.
 	baseLevel = math.MaxUint8
 	// Such a merge rewrites at most maxBaseRatio records of the oldest run for each later record.
-	maxBaseRatio = 8
+	maxBaseRatio    = 8
+	recordsPerChunk = 1 << 14
 )
 
 // Merge merges runs until none is due. It waits for any other Merge.
@@ -19,16 +21,48 @@ func (x *Index) Merge(ctx context.Context) error {
 	x.mergeMutex.Lock()
 	defer x.mergeMutex.Unlock()
 	for inputs, level := x.selectMergeInputs(); inputs != nil; inputs, level = x.selectMergeInputs() {
-		records, err := newMerger(inputs, x.options.KeepsNewest)
-		if err != nil {
-			return err
-		}
-		recordCount, _ := sumRunSizes(inputs)
-		if err := x.createRun(ctx, inputs, level, recordCount, records.readNext); err != nil {
+		if err := x.mergeRuns(ctx, inputs, level); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mergeRuns reads inputs on a second goroutine, because that takes as long as writing.
+func (x *Index) mergeRuns(ctx context.Context, inputs []*run, level uint8) error {
+	records, err := newMerger(inputs, x.options.KeepsNewest)
+	if err != nil {
+		return err
+	}
+	// Three buffers take turns: one is filled, one is queued, and one is written.
+	chunks, isAbandoned := make(chan []Record, 1), make(chan struct{})
+	var readErr error
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer close(isAbandoned)
+	reading.Go(func() {
+		defer close(chunks)
+		var buffers [3][]Record
+		for turn := 0; records.hasRecord() && readErr == nil; turn = (turn + 1) % len(buffers) {
+			buffers[turn], readErr = records.appendRecords(buffers[turn][:0], recordsPerChunk)
+			select {
+			case chunks <- buffers[turn]:
+			case <-isAbandoned:
+				return
+			}
+		}
+	})
+	var chunk []Record
+	recordCount, _ := sumRunSizes(inputs)
+	return x.createRun(ctx, inputs, level, recordCount, func() (record Record, exists bool, _ error) {
+		for len(chunk) == 0 {
+			if chunk, exists = <-chunks; !exists {
+				return record, false, readErr
+			}
+		}
+		record, chunk = chunk[0], chunk[1:]
+		return record, true, nil
+	})
 }
 
 func sumRunSizes(runs []*run) (recordCount, filterBytes uint64) {
@@ -171,4 +205,16 @@ func (m *merger) readNext() (Record, bool, error) {
 		err = m.advanceWinner()
 	}
 	return record, true, err
+}
+
+// appendRecords appends the next records, up to a length of maxLength.
+func (m *merger) appendRecords(records []Record, maxLength int) ([]Record, error) {
+	for len(records) < maxLength {
+		record, exists, err := m.readNext()
+		if !exists || err != nil {
+			return records, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
 }
