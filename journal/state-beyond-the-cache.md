@@ -55,3 +55,22 @@ The state of 173 million balances had 830 MB, and followed the one before by 16.
 
 The link alone needs 28 s. What stands in the way is that the phases run in sequence, and that balances are sorted twice: the state is in account order, and the index in the order of a secret hash.
 Importing balances beside the keys, and partitioning them by hash instead of merging, would save up to 40 s. Neither is built, and the old build's join was not run at this size.
+
+After that run, each of the two slow phases got a second goroutine. In one pair of `BenchmarkBalanceImport`, writing fell from 140 to 83 ns for each balance, and merging from 144 to 76.
+That would be about 22 s of the 99, but the join was not repeated.
+
+## A long run: not shown to be flat
+
+`national-12.json` with three validators of two firms, transfers of 200 to 300 bytes, epochs of 1,800 rounds and `archive_local_blocks` 480, at 20,000/s. The validators and the lab shared 5 vCPUs with compilations and tests.
+It was stopped after 13 minutes and 13.4 million transfers, before the lab's audit, so it has no p99 and no verdict.
+
+| Minute | 1 | 3 | 5 | 7 | 9 | 12 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Transactions without an outcome, in thousands | 11 | 13 | 14 | 614 | 457 | 351 |
+| Resident MiB of the largest validator | 480 | 568 | 598 | 838 | 798 | 716 |
+| One validator's `blocks/` and `changes/`, in MiB | 481 | 881 | 951 | 1,056 | 944 | 841 |
+| Its `ids/` and `index/` | 213 | 482 | 633 | 722 | 916 | 840 |
+
+It kept up for 5 minutes. Then the cores were full, and about 15,000/s settled, with blocks on time. At the end the lab took 2.2 cores and 7 GiB, and the three validators 2.3 cores, on a host with a load average of 80.
+A validator's CPU time for each transfer had doubled, and the run cannot tell the host's load and the clients' retries from real growth. Both firms' allowances were still over 99.9% full.
+The run needs repeating on cores of its own, with the lab on others.
