@@ -10,6 +10,8 @@ The resident filters covered 80 million balances, and each other run cost a read
 docs/capacity.md has the command. 200 million accounts, one validator and its client on 5 shared vCPUs, one run for each figure. The disk did 10,400, 77,000 and 116,000 direct reads/s at depths of 1, 32 and 128.
 At 3 reads for a transfer, the limit is 25,700/s at depth 32, and 38,700/s at 128.
 
+To save disk space, the old log segments were deleted, and before the last load and the join also the old entry rows. No lookup or sync reads them.
+
 The first two runs collapsed to 300/s for another reason. The data plane's rate follows the *received* shards, and a validator that is a quorum alone receives none, so one sign of congestion left it at 262 kB/s.
 Both builds below therefore had `minCapacity` and `minSurgeLoad` raised to 60 MB/s.
 
@@ -46,7 +48,7 @@ The state of 173 million balances had 830 MB, and followed the one before by 16.
 
 | Phase | Seconds | Bound by |
 | --- | --- | --- |
-| Until the download starts | 11 | No status reply came for at least 4 s. Not explained |
+| Until the download starts | 11 | Not explained. On a small history with all its blocks it took 0.5 s |
 | 86 million keys, 1.5 GB | 20 | The link allows 12 |
 | 173 million balances, 0.8 GB | 25 | One run is hashed, sorted and synced at a time |
 | The later changes, 1.1 GB | 12 | The link allows 9 |
