@@ -167,8 +167,7 @@ func (r *validatorRotation) run(command *cobra.Command) error {
 		}
 		return fmt.Errorf("validator %d has the keys of %s already", r.validator, r.registrationFile)
 	}
-	proof := registration.FindRotation(current.Signing)
-	if proof == nil {
+	if registration.FindRotation(current.Signing) == nil {
 		if owner := governance.FindReplacedValidator(registry, registration); owner != nil {
 			return fmt.Errorf("%s is for validator %d, but --validator is %d", r.registrationFile, owner.ID, r.validator)
 		}
@@ -179,9 +178,13 @@ func (r *validatorRotation) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	action := protocol.Action{Type: protocol.ActionRotateValidatorKeys, Validator: r.validator, Keys: registration.Keys, Possession: registration.Possession}
+	return r.sendActions(command, buildRotationAction(rules, &registry.Validators[index].Validator, registration))
+}
+
+// buildRotationAction requires that registration has a rotation for the registered keys of validator.
+func buildRotationAction(rules *protocol.Rules, validator *protocol.Validator, registration *keys.RegistrationFile) protocol.Action {
 	if rules.RequiresKeyProofs {
-		action = protocol.Action{Type: protocol.ActionReplaceValidatorKeys, Validator: r.validator, Keys: registration.Keys, Rotation: proof}
+		return protocol.Action{Type: protocol.ActionReplaceValidatorKeys, Validator: validator.ID, Keys: registration.Keys, Rotation: registration.FindRotation(validator.Keys.Signing)}
 	}
-	return r.sendActions(command, action)
+	return protocol.Action{Type: protocol.ActionRotateValidatorKeys, Validator: validator.ID, Keys: registration.Keys, Possession: registration.Possession}
 }

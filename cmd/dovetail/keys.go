@@ -89,23 +89,9 @@ func createSigner(path string) (ed25519.PrivateKey, error) {
 	return key, keys.WriteSigner(path, key)
 }
 
-// listSigningKeys returns those of the key sets in keyDirectory, which need not exist.
-func listSigningKeys(keyDirectory string) (signingKeys []protocol.PublicKey, _ error) {
-	directory, err := keys.LoadDirectory(keyDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	for _, validator := range directory.Validators {
-		signingKeys = append(signingKeys, keys.GetPublicKey(validator.Signing))
-	}
-	return signingKeys, nil
-}
-
 // ensureValidator creates a key set in keyDirectory unless it has one.
 func ensureValidator(keyDirectory string) (isCreated bool, err error) {
-	if signingKeys, err := listSigningKeys(keyDirectory); err != nil || len(signingKeys) > 0 {
+	if signingKeys, err := keys.ListSigningKeys(keyDirectory); err != nil || len(signingKeys) > 0 {
 		return false, err
 	}
 	validator, err := keys.GenerateValidator(rand.Reader)
@@ -194,28 +180,12 @@ rotation connect.`,
 		Example: "  dovetail keys validator --key-dir acme/validators/3 --network clearing --out registration.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if _, err := os.Lstat(outputFile); err == nil {
-				return fmt.Errorf("refusing to overwrite %s: %w", outputFile, fs.ErrExist)
-			}
-			replaced, err := listSigningKeys(keyDirectory)
-			if err != nil {
-				return err
-			}
+			var lostKeys []protocol.PublicKey
 			if command.Flags().Changed("replaces") {
-				replaced = append(replaced, lostKey)
+				lostKeys = append(lostKeys, lostKey)
 			}
-			validator, registration, err := keys.GenerateRegistration(rand.Reader, networkName, replaced...)
+			registration, paths, err := keys.AddKeySet(keyDirectory, networkName, outputFile, lostKeys...)
 			if err != nil {
-				return err
-			}
-			if _, err := keys.WriteValidator(keyDirectory, validator); err != nil {
-				return err
-			}
-			paths, err := keys.WriteEndorsements(keyDirectory, registration.Keys)
-			if err != nil {
-				return err
-			}
-			if err := keys.EnsureJSON(outputFile, registration, keys.PublicMode); err != nil {
 				return err
 			}
 			return cli.Printf(command, registration, "Added a key set with signing key %s to %s\nWrote %s", registration.Keys.Signing, keyDirectory, strings.Join(append(paths, outputFile), ", "))

@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newGenesisCommand(),
 		newGovernanceCommand(),
 		newFirmCommand(),
+		newFleetCommand(),
 	)
 	return root
 }

@@ -35,6 +35,10 @@ func (e *Endorsement) computeDigest() protocol.Hash {
 	return protocol.Network{}.Digest("key-endorsement", e.NewSigning[:], e.NewTransport[:])
 }
 
+func (e *Endorsement) getPath(keyDirectory string) string {
+	return filepath.Join(keyDirectory, fmt.Sprintf("%s%x-%x%s", endorsementFilePrefix, e.OldSigning[:8], e.NewSigning[:8], keyFileSuffix))
+}
+
 // Endorsements lead from one transport key back to the key sets before it. Each names the NewSigning of an earlier one's
 // OldSigning, or that transport key.
 type Endorsements []Endorsement
@@ -93,7 +97,7 @@ func WriteEndorsements(path string, successor protocol.ValidatorKeys) (paths []s
 			continue
 		}
 		e.Signature = signature.Sign(validator.Signing, e.computeDigest())
-		filePath := filepath.Join(path, fmt.Sprintf("%s%x-%x%s", endorsementFilePrefix, e.OldSigning[:8], e.NewSigning[:8], keyFileSuffix))
+		filePath := e.getPath(path)
 		if err := ensureValidatorFile(filePath, endorsementFile{formatVersion, e}); err != nil {
 			return nil, err
 		}

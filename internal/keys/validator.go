@@ -84,8 +84,12 @@ func WriteValidator(directory string, validator *Validator) (string, error) {
 		Transport:     validator.Transport,
 		BLS:           secret(validator.BLS.Bytes()),
 	}
-	path := filepath.Join(directory, fmt.Sprintf("%s%x%s", validatorFilePrefix, file.Public.Signing[:8], keyFileSuffix))
+	path := getValidatorPath(directory, file.Public.Signing)
 	return path, ensureValidatorFile(path, file)
+}
+
+func getValidatorPath(keyDirectory string, signingKey protocol.PublicKey) string {
+	return filepath.Join(keyDirectory, fmt.Sprintf("%s%x%s", validatorFilePrefix, signingKey[:8], keyFileSuffix))
 }
 
 func parseValidator(data []byte) (*Validator, protocol.ValidatorKeys, error) {

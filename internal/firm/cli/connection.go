@@ -38,10 +38,16 @@ type Connection struct {
 
 // AddValidatorFlags registers --node, --devnet, --genesis, --access-key and --tls-ca.
 func (c *Connection) AddValidatorFlags(command *cobra.Command) {
-	c.command = command
+	c.AddCredentialFlags(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&c.URLs, "node", nil, "API `URL` of a validator; repeat it to name alternatives")
 	flags.StringVar(&c.DevnetDirectory, "devnet", "", "`directory` of a development network, which supplies the defaults of --node, --genesis and --key")
+}
+
+// AddCredentialFlags registers --genesis, --access-key and --tls-ca, for a command that sets URLs itself.
+func (c *Connection) AddCredentialFlags(command *cobra.Command) {
+	c.command = command
+	flags := command.Flags()
 	flags.StringVar(&c.GenesisFile, "genesis", "", "genesis `file`; a validator of another network is refused")
 	flags.StringVar(&c.AccessKeyFile, "access-key", "", "`file` with the firm's access key, for https URLs")
 	flags.StringVar(&c.RootCAFile, "tls-ca", "", "PEM `file` with the certificates that validate https URLs (default: the system's)")

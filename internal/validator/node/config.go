@@ -97,7 +97,7 @@ func ReadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("read configuration: %w", err)
 	}
-	config, err := parseConfig(data)
+	config, err := ParseConfig(data)
 	if err != nil {
 		return Config{}, fmt.Errorf("configuration %s: %w", path, err)
 	}
@@ -116,8 +116,9 @@ func ReadConfig(path string) (Config, error) {
 	return config, nil
 }
 
-// parseConfig decodes one key at a time, so that every error names its key.
-func parseConfig(data []byte) (Config, error) {
+// ParseConfig validates the content of a configuration file, and leaves its paths relative. It decodes one key at a time, so that every
+// error names its key.
+func ParseConfig(data []byte) (Config, error) {
 	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(data, &fields); err != nil {

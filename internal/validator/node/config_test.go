@@ -60,7 +60,7 @@ var invalidConfigs = []struct{ text, expectedPrefix string }{
 
 func TestConfigErrorNamesItsKey(t *testing.T) {
 	for _, test := range invalidConfigs {
-		if _, err := parseConfig([]byte(test.text)); err == nil || !strings.HasPrefix(err.Error(), test.expectedPrefix) {
+		if _, err := ParseConfig([]byte(test.text)); err == nil || !strings.HasPrefix(err.Error(), test.expectedPrefix) {
 			t.Errorf("error is %v, expected prefix %q, for %s", err, test.expectedPrefix, test.text)
 		}
 	}
@@ -92,13 +92,13 @@ func FuzzParseConfig(f *testing.F) {
 		f.Add([]byte(test.text))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		config, err := parseConfig(data)
+		config, err := ParseConfig(data)
 		if err != nil {
 			return
 		}
 		encoded, err := json.Marshal(config)
 		require.NoError(t, err)
-		reparsed, err := parseConfig(encoded)
+		reparsed, err := ParseConfig(encoded)
 		require.NoError(t, err)
 		if reencoded, _ := json.Marshal(reparsed); string(reencoded) != string(encoded) {
 			t.Errorf("%s became %s", encoded, reencoded)

@@ -25,7 +25,7 @@ func TestObserverConfigErrorNamesItsKey(t *testing.T) {
 		addField(`"observer_keys": ["` + strings.Repeat("ab", 32) + `"]`):                "observer_keys: needs tls_certificate_file",
 		addField(`"observer_keys": ["observer.pem"]`):                                    "observer_keys: ",
 	} {
-		if _, err := parseConfig([]byte(text)); err == nil || !strings.HasPrefix(err.Error(), expectedPrefix) {
+		if _, err := ParseConfig([]byte(text)); err == nil || !strings.HasPrefix(err.Error(), expectedPrefix) {
 			t.Errorf("error is %v, expected prefix %q, for %s", err, expectedPrefix, text)
 		}
 	}
