@@ -42,6 +42,8 @@ No batch then got its 80% of answers, each waited a repair time more, and a slow
 
 **A waiting copy of a validated batch proves nothing.** Any sender can claim a batch's prefix, so in an overload one could have made all validators outpaced, and none would have proposed in period 0.
 
+**A lag counts from the head at which it was read.** The timer's lag could reach the core after later commits, and then named heights that were not certified. Their blocks seemed overdue, so the validator stopped sending for as many rounds.
+
 **Deferrals delayed transfers that were no copies.** Any backlog of a firm made the other validators defer its transfers by 3 s or more. But a queue admits only a second of its rate, so those had been refused,
 and nobody else had them. A firm's backlog is now stated once its transactions wait 2 s. The simulator showed little difference, and real processes did.
 
