@@ -76,3 +76,5 @@ It was stopped after 13 minutes and 13.4 million transfers, before the lab's aud
 It kept up for 5 minutes. Then the cores were full, and about 15,000/s settled, with blocks on time. At the end the lab took 2.2 cores and 7 GiB, and the three validators 2.3 cores, on a host with a load average of 80.
 A validator's CPU time for each transfer had doubled, and the run cannot tell the host's load and the clients' retries from real growth. Both firms' allowances were still over 99.9% full.
 The run needs repeating on cores of its own, with the lab on others.
+
+One run of 3 minutes without other work on those cores certified all 3.6 million transfers with no violation: p99 1.14 s, 0.72 cores for the mean validator, and at most 646 MiB.
