@@ -39,3 +39,61 @@ No run showed a fork, a changed position or a wrong balance.
 3. **What is left at 250 ms rounds, with and without jitter, and at which rate do these hosts saturate?** The gains in CPU time were measured among at most 32 validators, and tick votes only in simulation.
 
 Five runs on 250 hosts and a collector, the cluster of the first table. All but the first are shortened.
+
+## After it: commit 448ca20b
+
+One run each, on 2027-01-10, all with the Go client. Steal time was 4 to 7% on the median host, and 15 to 27% at the 90th percentile, so **these hosts were somewhat better than those above,** and a difference mixes the code with the machines.
+The lab also no longer pins nine validators to eight cores, which had left two of them half a core each on a third of the hosts. No run showed a fork, a changed position or a wrong balance.
+
+| | `halt-2000`, before the fault | With four sites for each firm, 18 s | `instant-wan-2000`, 25 s | `instant-jitter-2000`, 25 s | `national-2000` at 8,000/s, 15 s |
+| --- | --- | --- | --- | --- | --- |
+| **p99,** and its limit, in s | **5.62;** 3.65 | **3.77;** 3.65 | **1.22;** 0.76 | **4.90;** 1.96 | **16;** 0.76 |
+| Typical, in ms: in all; to the proposal; to the certificate; to the answer | 3,317; 1,849; 1,321; 146 | 2,751; 1,632; 1,024; 95 | 798; 375; 367; 55 | 2,122; 1,010; 1,006; 105 | 1,740 in all |
+| The slowest 1%, likewise | 5,901; 4,238; 1,308; 353 | 3,879; 2,670; 1,030; 175 | 1,354; 752; 419; 180 | 5,224; 3,823; 1,167; 233 | 17,218 in all |
+| Applied at half of the validators; 90%; the last, in ms | 1,436; 1,846; never | 1,114; 1,191; 4,758 | 415; 515; 3,685 | 1,111; 1,335; 22,413 | 602; 948; 38,351 |
+| The median validator, in %: user space; kernel; syncs; waiting for batches; without a core | 17; 10; 1; 0; 25 | 16; 5; 0; 0; 8 | 25; 9; 3; 0; 27 | 22; 8; 1; 0; 21 | 44 in both; 4; 0; 72 |
+| Mean interval, in ms | 1,973 | 2,005 | 249 | 586 | 305 |
+| Bytes into a site for each payload byte, over the whole run; the limit is 1.25 | 1.95 | 2.96 | 2.60 | 3.32 | 2.13 |
+
+The limits are the p99s of the model of these rules, with a machine for each validator.
+
+| The halt of 15 s | 78705e4, basic client | Now | Now, with sites | Limit; with sites |
+| --- | --- | --- | --- | --- |
+| First block after the heal | 14.8 s | 0.3 s, for a block prepared before | 2.0 s | 1.7 s |
+| Longest later gap | 6.4 s | 5.5 s | 3.3 s | 2 s |
+| Drain | Over 55 s | 35.7 s | 24.6 s | 14 s; 6 s |
+| Unresolved transfers | 6,664 | 0 | 0 | 0 |
+| Validators behind at the end, 20 s after the load | 37, after 30 s | 64 | 8, of one site | 0 |
+| In the drain: transfers a second; the median validator's wait for batches | | 5,700; 58% | 6,900; 27% | |
+
+| `national-2000`, offered in steps | 8,000/s | 12,000/s | 16,000/s | 20,000/s |
+| --- | --- | --- | --- | --- |
+| Certified each second | 7,300 | 8,200 | 10,600 | 11,100 |
+| Cores of the median validator; its threads without a core | 0.44; 0.7 | 0.55; 1.6 | 0.51; 1.3 | 0.52; 1.3 |
+| Mean interval, in ms | 305 | 972 | 788 | 822 |
+
+170,487 of its 939,173 transfers had no outcome 20 s after the load, nearly all of the largest firm, and 50 validators were behind.
+
+- **With 2 s rounds the validators mostly wait, and the tail is before the proposal.** Under jitter, every firm has the same p99, so the cause is common to them.
+- **The last validators are on slower machines, and they stop for good.** Their hosts' tunnels lose packets. Validator 31 then sent 7,000 to 9,400 small packets a second, more than a healthy one sends, and applied no block in 110 s.
+- **20,000/s is not reached: the ledger carries 11,000/s, and a p99 near 1 s only at 4,000/s.** The largest firm's gateway had a share of 0.4 to 0.6 MB/s for much of the run, and its link's measured rate fell to 3.6 MB/s.
+- **Threads wait for a core while a third of the host is idle.** Siblings get the same work at the same instant, and these hosts' kernels are set to pack tasks on few vCPUs. Eight busy loops did get all eight.
+  One core for each validator by affinity has not been compared with that.
+
+| Share of an ordinary validator's CPU time in `national-2000` | |
+| --- | --- |
+| Transfers' signatures | 17% |
+| Receiving packets, with the data plane's decisions; sending them | 15%; 9% |
+| File writes; reading IDs and balances | 8%; 4% |
+| Digests of transactions and batches; erasure decoding | 7%; 5% |
+| Consensus | 7% |
+
+## One host with 32 cores
+
+Three alternating runs of each commit.
+
+| Scenario | ff1213b | eac7f767 |
+| --- | --- | --- |
+| `national-12`, 20 s at 20,000/s: p99 in ms; cores | 755, 756, 749; 0.89, 0.86, 0.85 | 762, 765, 755; 0.68, 0.67, 0.63 |
+| `instant-wan-32`, 20 s: the same | 850, 847, 851; 0.36, 0.37, 0.35 | 862, 856, 881; 0.33, 0.31, 0.36 |
+| `instant-failure-32`, only the kill: p99 during it | 1,167, 1,139, 1,996 | 1,223, 1,947, 1,363 |
