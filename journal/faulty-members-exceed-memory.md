@@ -50,6 +50,9 @@ estimate, but the sum also omitted real memory: a reservation's three state rows
 | The API's pools | 1,536 | 1,536 |
 | **Heap, with the collector's headroom** | 11,280 | 3,765 |
 
+Of the rise from 8,010 to 11,280 MiB, about 1,020 are the fuller count: the same sum for plain transfers is 9,030. **The other 2,250 are a real increase in version 5,** because a reservation takes 1,120 bytes
+of an execution, and a plain transfer 736. At long intervals, four executions and the API's pools alone are now 4,416 MiB live, whereas their heap was under 4 GiB in version 4. Counting a reservation twice in the entry limit would undo that. Not built.
+
 **At intervals under 1 s, the second column is now the default.** A block of 250 ms needs an eighth of the entries for the same rate, and keeps a quarter of the bytes for large transfers. Allowances keep the long rounds' full block,
 so their tolerance does not change with the interval. The cost is a step at 1 s: rounds of 999 ms carry 65,000/s by default.
 
@@ -58,6 +61,8 @@ so their tolerance does not change with the interval. The cost is a step at 1 s:
 | 48 MiB and 98,304 entries at every interval | Built first. It meets the bound with a higher charge for small transfers, but 2 s rounds then carry 41,000/s instead of 254,000 |
 | For 2 s rounds, pools that yield to the ledger's live heap | By the first column, the ledger alone has 7,141 MiB |
 | For 2 s rounds, fewer executions and a charge of a batch's whole memory | Three executions, one block of batches and the retained blocks are still over 4,000 MiB without the API |
+
+The data plane's least charge for a held entry follows the block limits: 512 bytes in short rounds, and about 256 otherwise. With 512 at every interval, senders of small transfers paused at 328,000 uncertified entries, which is less than one long block.
 
 The runtime also gets a soft limit of 4 GiB or the cgroup's limit, less 128 MiB, because it retains free pages above its heap goal. The limit is lifted once the live heap leaves under 10%, so that a host with raised block limits does
 not collect continuously. In a smaller cgroup the API's pools shrink to as little as 384 MiB, which keeps the bound down to about 2.8 GiB. Below that the validator warns.

@@ -12,9 +12,15 @@ import (
 const (
 	// A certified batch counts as validated for certifiedMemory, because a validator that asks may not have applied its block.
 	certifiedMemory = 4 * time.Second
-	// entryCharge is the memory that a held entry takes in the ledger, however short its encoding is.
-	entryCharge = 512
+	// minEntryCharge is the memory that a held entry takes in the ledger, however short its encoding is.
+	minEntryCharge = 256
 )
+
+// computeEntryCharge returns the least charge of a held entry. The bytes of two blocks, at which senders pause, then hold at most
+// 2.5 blocks of entries.
+func (l BlockLimits) computeEntryCharge() int {
+	return max(minEntryCharge, l.ByteCount/l.EntryCount*4/5)
+}
 
 // heldBatch describes a valid batch whose bytes the ledger holds.
 type heldBatch struct {
@@ -93,6 +99,7 @@ func (s *batchStore) removeCertified(manifest protocol.Manifest) []*heldBatch {
 
 // insert records a batch that find lacks.
 func (s *batchStore) insert(batch *Batch, sender *peer, hasNewTransfer bool) *heldBatch {
+	entryCharge := s.chain.head.NextLimits.computeEntryCharge()
 	held := &heldBatch{
 		hash: batch.Hash, byteCount: batch.ByteCount, entryCount: len(batch.Entries), charge: max(computeCharge(batch.ByteCount), entryCharge*len(batch.Entries)),
 		sender: sender, arrivalHeight: s.chain.head.Height, arrivalTime: s.now,

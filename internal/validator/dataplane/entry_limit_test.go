@@ -34,3 +34,20 @@ func TestSendersShareTheEntryLimitOfABlock(t *testing.T) {
 		t.Error("expected only the manifest at the entry limit to be exempt from the censorship rule")
 	}
 }
+
+func TestSendersPauseBetweenOneAndThreeBlocksOfSmallTransfers(t *testing.T) {
+	for name, limits := range map[string]BlockLimits{
+		"version 4":    {ByteCount: 160 << 20, EntryCount: 524_288},
+		"long rounds":  {ByteCount: 160 << 20, EntryCount: 507_904},
+		"short rounds": {ByteCount: 40 << 20, EntryCount: 65_536},
+	} {
+		const batchEntryCount = 2000
+		c, heldCount := newTestCore(8, 1), 0
+		for c.chain.head.NextLimits = limits; !c.limits.exceedsHeldShare(c.self, 1); heldCount += batchEntryCount {
+			insertSmallTransfers(c, c.self, batchEntryCount)
+		}
+		if heldCount <= limits.EntryCount || heldCount >= 3*limits.EntryCount {
+			t.Errorf("%s: the sender pauses at %d uncertified entries, expected 1 to 3 blocks of %d", name, heldCount, limits.EntryCount)
+		}
+	}
+}
