@@ -100,6 +100,8 @@ func (l *Ledger) importCheckpoints(options Options, scanStart store.Address, pro
 	if err == nil && m.hasImportedBalances {
 		err = m.mergeBalances()
 	}
+	// A restart point updates l.checkpoints, and its PrepareStates is not safe for concurrent use.
+	m.indexWriter.waitForWrite()
 	return l.checkCheckpointError(err)
 }
 
