@@ -14,9 +14,11 @@ const (
 	minFirstChunks = 8
 	// A download may use spareRequests plus two for each segment, which ends one that a peer feeds slowly.
 	spareRequests = 8
-	// It also ends after maxUnansweredRequests in a row.
+	// It also ends after maxUnansweredRequests in a row. Both limits grow with the loss of all downloads.
 	maxUnansweredRequests = 4
-	// A request for the last maxDoubledChunks is sent twice, because a block waits for its slowest batch.
+	// maxRequests is the range of Message.requestIndex.
+	maxRequests = 256
+	// A request for the last maxDoubledChunks is sent twice, because a block waits for its slowest batch. Loss raises both numbers.
 	maxDoubledChunks = 3
 )
 
@@ -53,6 +55,8 @@ type download struct {
 	sentTimes                 []Instant
 	mask                      chunkMask
 	firstChunkAt, lastChunkAt Instant
+	// copyCount is how often the request was sent.
+	copyCount int
 	// awaitedCount chunks are reserved in the window, and receivedCount have arrived.
 	awaitedCount, receivedCount int
 	// unansweredCount counts the requests since the last new chunk.
@@ -141,6 +145,9 @@ func (c *Core) sendRequest(d *download) {
 			addedCount++
 		}
 	}
+	if d.copyCount = 1; d.chunks != nil {
+		d.copyCount = min(max(d.lane.scaleRequestLimit(2*maxDoubledChunks)/d.missingCount, 1), d.lane.scaleRequestLimit(2))
+	}
 	window.recordRequest(count*chunkBytes, min(count, expectedCount)*chunkBytes, c.now)
 	d.state, d.awaitedCount, d.receivedCount = downloadRequested, count, 0
 	d.unansweredCount++
@@ -151,7 +158,7 @@ func (c *Core) sendRequest(d *download) {
 	send := Send{d.source.id, &Message{
 		messageType: d.requestType, downloadID: d.id, requestIndex: uint8(len(d.sentTimes)), kind: request.Kind, key: request.Key, data: d.mask,
 	}}
-	if c.emitAction(send); d.chunks != nil && d.missingCount <= maxDoubledChunks {
+	for range d.copyCount {
 		c.emitAction(send)
 	}
 	d.sentTimes = append(d.sentTimes, c.now)
@@ -159,7 +166,7 @@ func (c *Core) sendRequest(d *download) {
 
 // expireRequest ends the outstanding request of d at its deadline.
 func (c *Core) expireRequest(d *download) {
-	if d.source.repliedAt <= d.getSentTime() && d.source.recordSilence(c.now) {
+	if d.source.repliedAt <= d.getSentTime() && d.source.recordSilence(d.lane.scaleRequestLimit(1), c.now) {
 		c.emitAction(Probe{d.source.id})
 	}
 	if d.chunks != nil {
@@ -177,12 +184,17 @@ func (c *Core) finishRequest(d *download) {
 	if d.receivedCount > 0 {
 		d.source.peakDelay -= max(d.source.peakDelay-(d.lastChunkAt-d.getSentTime()), 0) / 16
 		d.lane.window.recordChunks(d.getSentTime(), d.receivedCount+d.awaitedCount, d.awaitedCount, c.now)
+		// The copies of a request hide its loss. The window of pendingLane does not yield to loss, so more requests there would add to an overload.
+		if d.copyCount == 1 && d.lane != c.pendingLane {
+			d.lane.lossRate += (float64(d.awaitedCount)/float64(d.receivedCount+d.awaitedCount) - d.lane.lossRate) / 16
+		}
 	}
 	d.setAwaitedCount(0)
 	switch {
 	case d.missingCount == 0:
 		c.checkDownload(d)
-	case d.unansweredCount < maxUnansweredRequests && len(d.sentTimes) < spareRequests+2*d.countSegments():
+	case d.unansweredCount < d.lane.scaleRequestLimit(maxUnansweredRequests) &&
+		len(d.sentTimes) < min(d.lane.scaleRequestLimit(spareRequests+2*d.countSegments()), maxRequests):
 		d.state, d.lane.continuations = downloadQueued, append(d.lane.continuations, d)
 	default:
 		c.abandonDownload(d, timeoutPenalty)
@@ -200,7 +212,7 @@ func (c *Core) receiveReply(from protocol.ValidatorID, reply *Message) {
 	if d == nil || d.source.id != from || int(reply.requestIndex) >= len(d.sentTimes) {
 		return
 	}
-	d.source.repliedAt = c.now
+	d.source.repliedAt, d.source.silenceCount = c.now, 0
 	switch {
 	case reply.messageType == typeChunk:
 		c.receiveChunk(d, reply)

@@ -88,7 +88,7 @@ func (f *fetch) getAttemptTime() Instant {
 		if d.state != downloadSilent {
 			activeCount++
 		}
-		if d.state != downloadSilent && d.unansweredCount <= maxUnansweredRequests/2 {
+		if d.state != downloadSilent && d.unansweredCount <= d.lane.scaleRequestLimit(maxUnansweredRequests/2) {
 			attemptTime = max(attemptTime, d.startedAt+d.lane.getHedgeDelay()*time.Duration(d.countSegments()))
 		}
 	}

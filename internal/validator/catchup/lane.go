@@ -7,7 +7,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const minHedgeDelay = 100 * time.Millisecond
+const (
+	minHedgeDelay = 100 * time.Millisecond
+	// maxLossRate bounds how long peers that withhold chunks can prolong a download.
+	maxLossRate = 2.0 / 3
+)
 
 // flowID groups the fetches that share one turn and one budget of refusals: the history, the required
 // objects of one kind and first hint, or the other objects of one kind.
@@ -45,12 +49,20 @@ type lane struct {
 	flows [priorityCount][]*flow
 	// meanDuration is source.meanDuration over the successful downloads from all peers.
 	meanDuration time.Duration
+	// lossRate is the smoothed share of missing chunks in the requests that got any, so dead peers do not raise it. It stays 0 in pendingLane.
+	lossRate float64
 }
 
 func newLane() *lane { return &lane{window: newCongestionWindow(), meanDuration: defaultRoundTrip} }
 
 // getHedgeDelay returns how long a download of one segment may take before another peer is asked as well.
 func (l *lane) getHedgeDelay() time.Duration { return max(3*l.meanDuration, minHedgeDelay) }
+
+// scaleRequestLimit multiplies requestCount by the mean number of requests that a chunk takes, if lossRate applies in both directions.
+func (l *lane) scaleRequestLimit(requestCount int) int {
+	deliveryRate := 1 - min(l.lossRate, maxLossRate)
+	return int(float64(requestCount) / (deliveryRate * deliveryRate))
+}
 
 func (l *lane) hasWaitingRequests() bool {
 	return len(l.continuations) > 0 || len(l.flows[PriorityRequired]) > 0 || len(l.flows[PriorityBackground]) > 0

@@ -85,6 +85,8 @@ type source struct {
 	avoidUntil    Instant
 	// silentAt is when a request last timed out with no reply to any.
 	repliedAt, silentAt Instant
+	// silenceCount counts those timeouts since repliedAt.
+	silenceCount int
 }
 
 func (s *source) getTimeout() time.Duration { return min(s.peakDelay*5/4+timeoutMargin, maxTimeout) }
@@ -107,14 +109,16 @@ func (s *source) recordRoundTrip(sample time.Duration, now Instant) {
 	}
 }
 
-// recordSilence lengthens the timeout after a request with no reply, in case the path became slower.
+// recordSilence lengthens the timeout from the minSilenceCount-th request in a row with no reply, in case the path became slower.
 // The requests that time out together count once, and it reports whether this one counted.
-func (s *source) recordSilence(now Instant) bool {
+func (s *source) recordSilence(minSilenceCount int, now Instant) bool {
 	if s.silentAt != 0 && now-s.silentAt <= s.getTimeout()/2 {
 		return false
 	}
 	s.silentAt = now
-	s.recordDelay(s.getTimeout() * 5 / 4)
+	if s.silenceCount++; s.silenceCount >= minSilenceCount {
+		s.recordDelay(s.getTimeout() * 5 / 4)
+	}
 	return true
 }
 

@@ -31,6 +31,22 @@ func (t *Transport) FixSendRate() {
 func (t *Transport) InstallSession(id, ownID protocol.ValidatorID, address netip.AddrPort, key [32]byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.installTestSession(id, ownID, address, key)
+}
+
+// SetConnectedPeers is SetPeers and InstallSession for every peer, with no handshake in between.
+func (t *Transport) SetConnectedPeers(peers []Peer, ownID protocol.ValidatorID, key [32]byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.listedPeers = peers
+	t.rebuildPeers()
+	for _, p := range t.ring {
+		t.installTestSession(p.id, ownID, p.address, key)
+		p.lastHeard, p.current.lastHeard = t.readClock(), t.readClock()
+	}
+}
+
+func (t *Transport) installTestSession(id, ownID protocol.ValidatorID, address netip.AddrPort, key [32]byte) {
 	state := noise.UnsafeNewCipherState(noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256), key, 0)
 	p := t.findPeer(id)
 	t.installSession(p, &session{

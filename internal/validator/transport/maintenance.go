@@ -104,6 +104,13 @@ func (t *Transport) getHandshakeDue(p *peer) (due instant) {
 		}
 		due = d.sentAt + min(minHandshakeRetry<<min(d.attemptCount-1, 16), limit)
 	}
+	if p.current != nil && !p.needsRekey {
+		tokenCount := 1
+		if !p.dialer.isUrgent {
+			tokenCount += reservedProbeTokens
+		}
+		due = max(due, t.getProbeTokenTime(p, tokenCount))
+	}
 	if p.pending != nil {
 		due = max(due, p.pending.createdAt+confirmationTimeout)
 	}
@@ -193,6 +200,9 @@ func (t *Transport) continueHandshake(p *peer, budget *int, now instant) {
 		}
 		d.sentAt, d.isUrgent = now, p.current == nil && p.queues.hasMessages()
 		d.attemptCount++
+		if p.current != nil {
+			t.takeProbeToken(p, now)
+		}
 	}
 	t.scheduleMaintenance(roundUpMaintenance(t.getHandshakeDue(p)))
 }

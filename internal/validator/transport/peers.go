@@ -32,6 +32,8 @@ type peer struct {
 	// pingedAt is when the latest probe sent a ping, and answeredAt when the peer last proved that it hears this validator.
 	pingedAt, answeredAt instant
 	probeDue             instant
+	// probeBucketFullAt is when the token bucket of probe_budget.go is full again.
+	probeBucketFullAt instant
 	// fetchOnlyUntil is the end of the effect of the peer's latest controlFetchOnly.
 	fetchOnlyUntil instant
 	probeCount     uint8

@@ -21,6 +21,8 @@ const (
 	// sweepBurst sweeps may follow each other while a quorum stays reachable. Further ones have the handshakes'
 	// retry interval, so that overloaded peers, which answer late, do not cause more load.
 	sweepBurst = 2
+	// Sweeps of the unreachable peers have the same interval after recoverySweepBurst, because heavy loss starts some by chance.
+	recoverySweepBurst = 4
 	// A peer is probed once it has been silent for maxUnansweredMessages on the Data channel, and for probeInterval.
 	maxUnansweredMessages = 16
 	// After a quorum was unreachable, the surveys find the peers that have returned within sweepDuration.
@@ -34,7 +36,7 @@ type survey struct {
 	reachable, unreachable []*peer
 	startedAt, due         instant
 	lastMessageAt          instant
-	sweeps                 *rate.Limiter
+	sweeps, recoverySweeps *rate.Limiter
 	// quorumLostAt is when a third of the peers' stake was last unreachable.
 	quorumLostAt instant
 }
@@ -105,15 +107,18 @@ func (t *Transport) startSurvey(count int, now instant) {
 // sweepPeers probes every peer that has a session and the state isReachable.
 func (t *Transport) sweepPeers(isReachable bool, now instant) {
 	s := &t.survey
-	if isReachable {
-		if s.sweeps == nil {
-			s.sweeps = rate.NewLimiter(rate.Every(maxUrgentRetry+retryIntervalPerPeer*time.Duration(len(t.ring))), sweepBurst)
-		}
-		if !s.sweeps.AllowN(toTime(now), 1) {
-			return
-		}
-	} else {
-		s.sweeps = nil // The earlier sweeps were right.
+	limiter, burst := &s.sweeps, sweepBurst
+	if !isReachable {
+		limiter, burst = &s.recoverySweeps, recoverySweepBurst
+	}
+	if *limiter == nil {
+		*limiter = rate.NewLimiter(rate.Every(maxUrgentRetry+retryIntervalPerPeer*time.Duration(len(t.ring))), burst)
+	}
+	if !(*limiter).AllowN(toTime(now), 1) {
+		return
+	}
+	if !isReachable && t.GetSlowRoundTrip() == 0 {
+		s.sweeps = nil // The earlier sweeps found an outage, and not late answers.
 	}
 	for _, p := range t.peersByStake {
 		if p.current != nil && p.isReachable() == isReachable && p.answeredAt < s.startedAt {
@@ -143,7 +148,7 @@ func (t *Transport) admitData(p *peer, now instant) bool {
 	if p.unansweredCount < maxUnansweredMessages {
 		p.unansweredCount++
 	} else if p.isReachable() && now-p.lastHeard > probeInterval+t.receiveDelay {
-		t.startProbe(p, now)
+		t.requestProbe(p, now)
 	}
 	return true
 }

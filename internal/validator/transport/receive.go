@@ -107,7 +107,7 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 	case p.current:
 		// Only a pong shows that the peer hears this validator.
 		if plaintext[0]&unheardFlag != 0 || p.hasFailedProbe {
-			t.startProbe(p, now)
+			t.requestProbe(p, now)
 		}
 		if now-used.createdAt > sessionOverlap {
 			p.previous = nil

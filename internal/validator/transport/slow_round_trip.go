@@ -26,10 +26,22 @@ func (t *Transport) GetSlowRoundTrip() time.Duration { return time.Duration(t.sl
 
 func (t *Transport) measureSlowRoundTrip(now instant) time.Duration {
 	var slowPeers []*peer
+	var recentStake, recentFastStake uint64
+	// Among many peers, the token buckets allow too few pings in pongLifetime. Older pongs count while the recent ones agree.
+	maxAge := max(pongLifetime, probeBurst*t.getProbeTokenInterval())
 	for _, p := range t.ring {
-		if p.lastPong.roundTrip >= minSlowRoundTrip && now-p.lastPong.receivedAt < pongLifetime && p.stake > 0 {
+		age, isSlow := now-p.lastPong.receivedAt, p.lastPong.roundTrip >= minSlowRoundTrip
+		if isSlow && age < maxAge && p.stake > 0 {
 			slowPeers = append(slowPeers, p)
 		}
+		if age < pongLifetime {
+			if recentStake += p.stake; !isSlow {
+				recentFastStake += p.stake
+			}
+		}
+	}
+	if protocol.IsStakeQuorum(recentFastStake, recentStake) {
+		return 0
 	}
 	var slowStake, totalStake uint64
 	for _, entry := range t.listedPeers {

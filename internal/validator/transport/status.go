@@ -113,27 +113,28 @@ func (t *Transport) GetPeerStatus(id protocol.ValidatorID) PeerStatus {
 	return status
 }
 
-// Probe pings id. Within about 2 s it has answered or is unreachable.
+// Probe pings id, unless it was pinged too often recently. Within about 2 s it has then answered or is unreachable.
 func (t *Transport) Probe(id protocol.ValidatorID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if p := t.findPeer(id); p != nil {
-		t.startProbe(p, t.readClock())
+		t.requestProbe(p, t.readClock())
 	}
 }
 
-// ProbeSilentPeers probes every peer that has not been heard from for silence.
+// ProbeSilentPeers is Probe for every peer that has not been heard from for silence.
 func (t *Transport) ProbeSilentPeers(silence time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.readClock()
 	for _, p := range t.ring {
 		if now-p.lastHeard >= silence {
-			t.startProbe(p, now)
+			t.requestProbe(p, now)
 		}
 	}
 }
 
+// startProbe ignores p's token bucket, so its caller bounds the rate.
 func (t *Transport) startProbe(p *peer, now instant) {
 	switch {
 	case p.isReachable() && p.probeCount == 0:
@@ -141,6 +142,7 @@ func (t *Transport) startProbe(p *peer, now instant) {
 	case p.isReachable():
 	case p.current != nil && now-p.pingedAt >= probeInterval:
 		p.pingedAt = now
+		t.takeProbeToken(p, now)
 		t.sendControl(p, controlPing, now, now)
 		t.expediteHandshake(p)
 	default:
@@ -156,6 +158,7 @@ func (t *Transport) continueProbe(p *peer, now instant) {
 		return
 	}
 	p.probeCount++
+	t.takeProbeToken(p, now)
 	p.pingedAt, p.probeDue = now, (now + probeInterval + maintenanceGranularity/2).Truncate(maintenanceGranularity)
 	t.scheduleMaintenance(roundUpMaintenance(p.probeDue))
 	t.sendControl(p, controlPing, now, now)
