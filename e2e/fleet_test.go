@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -135,11 +137,43 @@ func (f *fleetNetwork) startFleetLoad() (finish func()) {
 	l := f.startLoad(f.newClient(config), 0, 1, number)
 	return func() {
 		f.Helper()
-		settled, others := f.finishLoad(l, 0, number)
-		if len(others) > 0 {
-			f.Fatalf("%d transfers settled and %d did not, such as %+v", len(settled), len(others), others[0])
+		l.stop()
+		l.requests.Wait()
+		f.requireSettledOnce(l.outcomes, protocol.NewAccountID(0, number))
+		f.Logf("all %d transfers settled once", len(l.outcomes))
+	}
+}
+
+// requireSettledOnce checks that every validator has each of outcomes settled at its position, and that account lost exactly their sum.
+// It uses batched lookups, because a slow host lengthens the load and so raises the number of outcomes.
+func (f *fleetNetwork) requireSettledOnce(outcomes []client.Outcome, account protocol.AccountID) {
+	f.Helper()
+	if len(outcomes) == 0 {
+		f.Fatal("the load sent no transfer")
+	}
+	positions, lastHeight := make(map[protocol.TransferID]protocol.Position), uint64(0)
+	for _, outcome := range outcomes {
+		if outcome.Status != client.StatusSettled {
+			f.Fatalf("outcome is %+v, expected it to be settled", outcome)
 		}
-		f.Logf("all %d transfers settled once", len(settled))
+		positions[outcome.ID], lastHeight = outcome.Position, max(lastHeight, outcome.Position.Height)
+	}
+	f.waitForHeight(lastHeight, f.urls...)
+	for _, url := range f.urls {
+		actual := make(map[protocol.TransferID]protocol.Position)
+		for ids := range slices.Chunk(slices.Collect(maps.Keys(positions)), client.MaxLookupIDs) {
+			for _, record := range require.Value(f.newReader(url).LookUpTransfers(newContext(f), 0, ids)).Transfers {
+				if record.Status == client.StatusSettled {
+					actual[record.ID] = record.Position
+				}
+			}
+		}
+		if !maps.Equal(actual, positions) {
+			f.Fatalf("%s shows %d settled transfers, expected %d at the positions of their outcomes", url, len(actual), len(positions))
+		}
+		if balance, expected := f.getBalance(url, account), devnet.InitialBalance-protocol.Amount(len(outcomes)); balance != expected {
+			f.Fatalf("%s shows balance %d, expected %d", url, balance, expected)
+		}
 	}
 }
 
