@@ -183,3 +183,25 @@ func TestSendingRateAfterAChange(t *testing.T) {
 		})
 	}
 }
+
+// A process that waits for a core between a ping's timestamp and its departure delays that ping as a queue does.
+func TestBriefDelaysDoNotLowerTheRateBelowTheInitialOne(t *testing.T) {
+	const offeredMegabytes, initialMegabytes, stallCount = 9, 11, 12
+	synctest.Test(t, func(t *testing.T) {
+		usual := transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 15 * megabyte}
+		stalled, l, lowCount := usual, newLinkLoad(t, 4, usual), 0
+		stalled.Delay += 150 * time.Millisecond
+		for range stallCount {
+			l.Network.SetConditions(stalled)
+			l.offerLoad(offeredMegabytes, 100*time.Millisecond)
+			l.Network.SetConditions(usual)
+			if l.offerLoad(offeredMegabytes, 400*time.Millisecond); l.Transports[0].GetStats().SendBytesPerSecond < initialMegabytes*megabyte {
+				lowCount++
+			}
+			l.offerLoad(offeredMegabytes, 800*time.Millisecond)
+		}
+		if lowCount > 0 {
+			t.Errorf("the rate was under %d MB/s after %d of %d delays, expected none", initialMegabytes, lowCount, stallCount)
+		}
+	})
+}

@@ -88,6 +88,8 @@ type RateControl struct {
 	previousQueueDelay time.Duration
 	// undrainedRate is the rate before the pause that the next sample follows, or 0.
 	undrainedRate int
+	// hasRecurringQueue means that a queue was drained, and that only samples directly after a pause have since been without one.
+	hasRecurringQueue bool
 
 	pulseDue                      instant
 	pulseInterval                 time.Duration
@@ -231,6 +233,7 @@ func (c *RateControl) finishSample(now instant) {
 	case len(sample.trains) > afterPulse && len(answered) > 0:
 		c.evaluatePulse(answered, now)
 	}
+	c.hasRecurringQueue = c.undrainedRate > 0 || c.hasRecurringQueue && (undrainedRate > 0 || queueDelay >= maxQueueDelay/2)
 	if len(answered) > 0 {
 		sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known.delays[beforePulse].count == 0 })
 	}
@@ -245,8 +248,9 @@ func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 	interval, growth := train.sentAt-c.previous.sentAt, max(queueDelay-c.previousQueueDelay, 0)
 	carriedRate := int(linkShare * float64(train.sentBytes-c.previous.sentBytes) / (interval + growth).Seconds())
 	// A sender that is not busy shares the queue with others, and a lower rate would only delay its own bursts.
+	// A single delay may be this process's wait for a core, whereas the queue of a slow link returns after the pause.
 	minRate := min(pacer.bytesPerSecond, initialSendBytesPerSecond)
-	if float64(train.sentBytes-c.previous.sentBytes) > busyShare*float64(minRate)*interval.Seconds() {
+	if c.hasRecurringQueue && float64(train.sentBytes-c.previous.sentBytes) > busyShare*float64(minRate)*interval.Seconds() {
 		minRate = minSendBytesPerSecond
 	}
 	if queueDelay > maxPause/2 {
