@@ -64,7 +64,7 @@ func TestOutpacedValidatorLeavesItsBatchesToCatchUpAndSendsWhatItAccepted(t *tes
 	if c.startJob() || !c.canSend() || c.CheckDelivery() == nil {
 		t.Fatal("expected no validation, no new submission, and the sending of the earlier ones")
 	}
-	if c.runMaintenance(2*maxUnfinishedTime, true, nil); c.FindValidation(hash) == nil {
+	if c.runMaintenance(2*maxAssemblyLifetime, true, nil); c.FindValidation(hash) == nil {
 		t.Fatal("the batch was dropped before catch-up reached it")
 	}
 	block := c.chain.head

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// A broadcast is remembered for assemblyLifetime, and up to maxUnfinishedTime while it lacks shards or a worker.
-	assemblyLifetime, maxUnfinishedTime = 4 * time.Second, 8 * time.Second
+	// A broadcast is remembered for assemblyLifetime, and up to maxAssemblyLifetime while it keeps its shards. So its holders
+	// serve a repair for as long as the others request it.
+	assemblyLifetime, maxAssemblyLifetime = 4 * time.Second, 8 * time.Second
 	// After retirementLifetime, a sender itself may lower its replay filter: its sequence numbers decrease
 	// if it restarts after its clock was set back.
 	retirementLifetime = 30 * time.Second
@@ -61,7 +62,7 @@ type reception struct {
 }
 
 type stuckBroadcasts struct {
-	byteCount int
+	count, byteCount int
 	// peakRate is the highest senderRate among them.
 	peakRate float64
 }
@@ -249,8 +250,9 @@ func (r *reception) isOverrunning(sender *peer) bool {
 	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(sender.id)
 }
 
-// hasStuckBroadcast reports that a broadcast of sender has lacked shards for the target delay.
-func (r *reception) hasStuckBroadcast(sender *peer) bool { return r.stuck[sender].byteCount > 0 }
+// hasStuckBroadcasts reports that several broadcasts of sender have lacked shards for the target delay. A single one is
+// no evidence about the others, because its shards leave in one burst, which a full queue drops together.
+func (r *reception) hasStuckBroadcasts(sender *peer) bool { return r.stuck[sender].count > 1 }
 
 func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {
 	a := &assembly{Header: *header, report: report, sender: sender, codeword: codeword, startTime: r.now, repairWaitEnd: r.now, lastRepairTime: distantPast}
@@ -360,13 +362,13 @@ func (r *reception) maintain() {
 		}
 		if a.state == stateCollecting && age > r.stretchTimeout(r.capacity.getTargetDelay()) && age < r.stretchTimeout(lossTimeout) {
 			stuck := r.stuck[a.sender]
-			r.stuck[a.sender] = stuckBroadcasts{stuck.byteCount + a.Length, max(stuck.peakRate, a.senderRate)}
+			r.stuck[a.sender] = stuckBroadcasts{stuck.count + 1, stuck.byteCount + a.Length, max(stuck.peakRate, a.senderRate)}
 		}
 		if a.isSampled && a.state != stateFailed && age >= r.stretchTimeout(2*r.conditions.spread+queueTarget) && r.now >= a.computeQuietTime() {
 			a.isSampled = false
 			r.conditions.recordArrivals(a)
 		}
-		if age < r.stretchTimeout(assemblyLifetime) || a.isUnfinished() && age < r.stretchTimeout(maxUnfinishedTime) {
+		if age < r.stretchTimeout(assemblyLifetime) || a.codeword != nil && age < r.stretchTimeout(maxAssemblyLifetime) {
 			return false
 		}
 		// Catch-up would have to download it again.

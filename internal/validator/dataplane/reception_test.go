@@ -31,9 +31,11 @@ func TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized(t *testing.T) {
 	}
 }
 
-func TestSenderWithAStuckBroadcastIsNotTrusted(t *testing.T) {
+func TestOnlyASenderWithSeveralStuckBroadcastsIsNotTrusted(t *testing.T) {
 	c := newTestCore(8, 2)
-	c.receiveTestShards(2, 1, 1)
+	c.receiveTestShards(2, 10, 1)
+	c.receiveTestShards(2, 11, 1)
+	c.receiveTestShards(4, 12, 1)
 	c.runMaintenance(c.capacity.getTargetDelay()+busyMaintenanceInterval, false, nil)
 	for sender, expected := range map[protocol.ValidatorID]bool{2: false, 4: true} {
 		batch := &Batch{Hash: protocol.Hash{byte(sender)}}
@@ -191,5 +193,26 @@ func TestValidatorThatLacksAMajoritysBatchIsOfferedAShardAndRepairsIt(t *testing
 	lacking.runMaintenance(2*lacking.reception.conditions.jitter, false, nil)
 	if _, recipients := takeMessages[*RepairRequest](lacking.environment); len(recipients) == 0 || recipients[0] != 5 {
 		t.Errorf("the repair requests went to %v, expected validator 5", recipients)
+	}
+}
+
+// A backlog delays a repair by seconds, and an overdue block pauses it.
+func TestHolderServesARepairForAsLongAsALackingValidatorRequestsIt(t *testing.T) {
+	holder, lacking := newTestCore(8, 2), newTestCore(8, 2)
+	id := holder.receiveTestShards(2, 1, erasure.CountDataShards(maxBatchBytes))
+	holder.handleValidatedBatch(BatchValidated{Job: holder.validation.pop(), Batch: &Batch{Hash: protocol.Hash{7: 1}}, HasNewTransfer: true})
+	lacking.receiveTestShards(2, 1, 1)
+	request := &RepairRequest{ID: id}
+	request.Indexes.Add(1)
+	for lacking.reception.byID[id] != nil {
+		holder.handleMessage(4, request)
+		if shards, _ := takeMessages[*ShardMessage](holder.environment); len(shards) != 1 {
+			t.Fatalf("%d shards were served after %v, expected 1", len(shards), holder.now)
+		}
+		holder.runMaintenance(time.Second, false, nil)
+		lacking.runMaintenance(time.Second, false, nil)
+	}
+	if holder.reception.byID[id] != nil {
+		t.Errorf("the holder remembers the broadcast after %v, expected its retirement", holder.now)
 	}
 }
