@@ -34,7 +34,8 @@ The drains differ by about their noise. The cost is a codeword for up to 4 s mor
 
 - **One proposer lacked two thirds of the batches.** Block 46 had 2,618 entries, while the sampled validators could list over 3 MB. That delayed 2.4% of the phase's transfers by a round. Its gauges were not sampled; it was probably short of CPU time.
 - **A broadcast loses most of its shards at once.** Two senders reassigned 63 and 69 shards, of about 86, with no drop in their own queues. A host's full tunnel probably drops the assignments, which leave in one burst.
-- **One such broadcast unlisted all batches of its sender.** At 11 s, three validators withheld 2 MB of the batcher's, and block 31 had 6,000 entries instead of 8,000. A sender now needs two stuck broadcasts for that. The simulator has no such bursts, so only a unit test shows it.
+- **One such broadcast unlisted all batches of its sender.** At 11 s, three validators withheld 2 MB of the batcher's, and block 31 had 6,000 entries instead of 8,000.
+  The commit "Serve repairs for as long as they are requested, and tolerate one stuck broadcast of a sender" required two, and the next one reverted that. The simulator has no such bursts to show a gain, and 5 of the 9 seeds of `TestSeedsOfOpenBugs` failed instead of 3.
 
 With sites, which spare the tunnels, the p99 was 3.77 s. The 1.95 bytes for each payload byte are 1.06 for hints, 1.17 for shard headers and 1.57 for the parity under jitter, so 1.25 leaves room for no parity.
 

@@ -130,7 +130,7 @@ func (c *Core) maintainBatches() {
 	}
 	var obsolete []protocol.Hash
 	for _, held := range c.store.listHeld() {
-		if c.chain.isBlockOverdue(c.now) || c.reception.hasStuckBroadcasts(held.sender) {
+		if c.chain.isBlockOverdue(c.now) || c.reception.hasStuckBroadcast(held.sender) {
 			c.availability.requireConfirmation(held)
 		}
 		switch {

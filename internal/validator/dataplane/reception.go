@@ -62,7 +62,7 @@ type reception struct {
 }
 
 type stuckBroadcasts struct {
-	count, byteCount int
+	byteCount int
 	// peakRate is the highest senderRate among them.
 	peakRate float64
 }
@@ -250,9 +250,8 @@ func (r *reception) isOverrunning(sender *peer) bool {
 	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(sender.id)
 }
 
-// hasStuckBroadcasts reports that several broadcasts of sender have lacked shards for the target delay. A single one is
-// no evidence about the others, because its shards leave in one burst, which a full queue drops together.
-func (r *reception) hasStuckBroadcasts(sender *peer) bool { return r.stuck[sender].count > 1 }
+// hasStuckBroadcast reports that a broadcast of sender has lacked shards for the target delay.
+func (r *reception) hasStuckBroadcast(sender *peer) bool { return r.stuck[sender].byteCount > 0 }
 
 func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {
 	a := &assembly{Header: *header, report: report, sender: sender, codeword: codeword, startTime: r.now, repairWaitEnd: r.now, lastRepairTime: distantPast}
@@ -362,7 +361,7 @@ func (r *reception) maintain() {
 		}
 		if a.state == stateCollecting && age > r.stretchTimeout(r.capacity.getTargetDelay()) && age < r.stretchTimeout(lossTimeout) {
 			stuck := r.stuck[a.sender]
-			r.stuck[a.sender] = stuckBroadcasts{stuck.count + 1, stuck.byteCount + a.Length, max(stuck.peakRate, a.senderRate)}
+			r.stuck[a.sender] = stuckBroadcasts{stuck.byteCount + a.Length, max(stuck.peakRate, a.senderRate)}
 		}
 		if a.isSampled && a.state != stateFailed && age >= r.stretchTimeout(2*r.conditions.spread+queueTarget) && r.now >= a.computeQuietTime() {
 			a.isSampled = false

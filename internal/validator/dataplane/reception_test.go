@@ -31,11 +31,9 @@ func TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized(t *testing.T) {
 	}
 }
 
-func TestOnlyASenderWithSeveralStuckBroadcastsIsNotTrusted(t *testing.T) {
+func TestSenderWithAStuckBroadcastIsNotTrusted(t *testing.T) {
 	c := newTestCore(8, 2)
-	c.receiveTestShards(2, 10, 1)
-	c.receiveTestShards(2, 11, 1)
-	c.receiveTestShards(4, 12, 1)
+	c.receiveTestShards(2, 1, 1)
 	c.runMaintenance(c.capacity.getTargetDelay()+busyMaintenanceInterval, false, nil)
 	for sender, expected := range map[protocol.ValidatorID]bool{2: false, 4: true} {
 		batch := &Batch{Hash: protocol.Hash{byte(sender)}}
