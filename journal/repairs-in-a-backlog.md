@@ -49,7 +49,7 @@ With sites, which spare the tunnels, the p99 was 3.77 s. The 1.95 bytes for each
 | With 300 ms of jitter, p99 4.9 s | One round of the warm-up took about 5 s, with every batch listable. Most of the last nine turns were idle, so the capacity restarted at 1 MB/s, and needed 3 s. From the fifth second, the worst second's p99 was 3.6 s |
 
 **Rule.** The pacer goes below its initial rate only if a queue returns after the pause that drained it. A process that waits for a core delays single trains of pings, and a slow link delays every one.
-On a modelled link of 15 MB/s whose delay rises by 150 ms for 0.1 s at a time, the rate was under 11 MB/s after 3 of 12 such delays, and is now after none.
+On a modelled link of 15 MB/s whose delay rises by 150 ms for 0.1 s at a time, the rate was under 11 MB/s after 3 of 12 such delays, and is now after none. Ten drains of `small-uplinks` stayed within 0.2 s of before.
 
 ## Open
 
