@@ -54,7 +54,7 @@ Blocks of 4 MB applied in 120 s, 500 peers, loss in both directions; ranges are 
 
 The reset also changed timeouts on links without loss, and failed `TestFirmFetchesHistoryOverItsLinkOnce` with a median wait of 53 ms against 50. That test exceeds its limit for 1 of 10 seeds with the earlier rules too.
 The lane of pending batches keeps its limits, because its window does not yield to loss. With scaled limits there, `TestRoundsKeepTheirIntervalAndMemoryIsBoundedAtTenTimesPeakLoad` failed 5 of 15 runs,
-against 2 of 20 without, and 1 of 23 before any change.
+against 2 of 20 without, and 1 of 23 before any change. In a later comparison it failed 3 of 18 runs both before and after.
 Continuing a download at another peer was not built: an invalid object would no longer identify its sender.
 
 **Limits.** With a round trip of 3 s and 30% loss, catch-up applies 0 to 4 blocks in 120 s, no more than before, and none at 10 s or with 60% loss. It depends on the queue draining.
