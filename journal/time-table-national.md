@@ -97,3 +97,5 @@ Three alternating runs of each commit.
 | `national-12`, 20 s at 20,000/s: p99 in ms; cores | 755, 756, 749; 0.89, 0.86, 0.85 | 762, 765, 755; 0.68, 0.67, 0.63 |
 | `instant-wan-32`, 20 s: the same | 850, 847, 851; 0.36, 0.37, 0.35 | 862, 856, 881; 0.33, 0.31, 0.36 |
 | `instant-failure-32`, only the kill: p99 during it | 1,167, 1,139, 1,996 | 1,223, 1,947, 1,363 |
+
+The causes found in these runs, and the fixes that followed, are in [heavy-loss.md](heavy-loss.md) and [repairs-in-a-backlog.md](repairs-in-a-backlog.md). Those fixes have not run on many hosts.

@@ -1,0 +1,27 @@
+# What is slower than in 78705e4
+
+One host with 32 cores; three alternating runs of each commit. No run had a violation.
+
+| Scenario | 78705e4 | 38f66eb6 |
+| --- | --- | --- |
+| `recovery-24`, cut to 56 s: drain, in s | 11.2, 10.3, 10.9 | **14.8, 18.5, 19.5** |
+| The same: gap, in s | 2.0, 1.9, 2.0 | 2.7, 2.0, 2.6 |
+| `capacity-4`, 20 s at 100,000/s: p99, in s | 10.1, 2.8, 2.7 | 3.0, **4.3, 4.3** |
+| `thousand-one-host`, 45 s: p99, in s | 11.6, 44.5, 13.2 | 13.7, 11.2, 7.0 |
+| The same: host CPU, in % | 89, 89, 89 | 86, 83, 84 |
+
+In the run of 44.5 s the machine itself waited for cores. The causes of the first and third rows are not known. [one-rate.md](one-rate.md) expected up to 2 s more drain on fast links, and hints add 6% of bytes.
+
+## Open: the pacer finds a sudden queue late
+
+`TestRoundsKeepTheirIntervalAndMemoryIsBoundedAtTenTimesPeakLoad` allows a gap of 3 s between blocks, and fails about one run in six. Its limit is right, and stays.
+
+| Commit | Longest gap, in s | Runs |
+| --- | --- | --- |
+| e5fbfe2 | 2.05 to 2.45 | 10 |
+| a9179473, the last one tried before the next row | 2.1, 2.15 | 2 |
+| 3de8001d, which samples a calm link only once a second | 2.75 to 2.8 | 4 |
+| 448ca20b | 2.75 to 3.2 | 10 |
+| 697d3366 without 3de8001d | 2.1 to 3.05, and 14 of them from 2.75 | 16 |
+
+So that commit caused it, and a later one keeps it. The suspects are the pings among the filler (aede775c), the rule that only a recurring queue lowers the rate below 11.5 MB/s, and the bound on pings.
