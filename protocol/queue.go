@@ -13,7 +13,7 @@ const (
 	// MaxSettlements bounds the queued payments that one block examines, and so those that it settles. It is a part of MaxLedgerEntries.
 	MaxSettlements = 1 << 10
 	// MaxOrderedPayments bounds the normal payments of an account that keep their order. With more, they settle in any order, because
-	// a gridlock of deep ordered queues can need more than MaxSettlements payments to resolve. See journal/queues.md.
+	// a gridlock of deep ordered queues can need more than MaxSettlements payments to resolve. See journal/decisions/queues.md.
 	MaxOrderedPayments = 32
 	// MaxQueuedAmount bounds the amount of a queueable transfer, so that no sum of one block's settlements overflows.
 	MaxQueuedAmount Amount = 1 << 50

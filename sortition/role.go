@@ -11,7 +11,7 @@ const (
 	RoleCommittee Role = 2
 	RoleBatcher   Role = 3 // elects batchers before protocol version 3; it is in no block
 	// RoleFirstCommittee has half the seats of RoleCommittee. Nearly every round needs only this committee, whose proofs
-	// every validator verifies; see journal/round-cost.md.
+	// every validator verifies; see journal/decisions/round-cost.md.
 	RoleFirstCommittee Role = 4
 )
 

@@ -17,7 +17,7 @@ const HintBytes = 32
 
 // Hint claims to be the x coordinate of a signature's point R, of which the signature has only y and a sign. Checking it takes
 // a twentieth of the time of the square root that computes it. A hint is untrusted: a wrong one is ignored, so no hint changes
-// a verdict. See journal/transfer-cpu.md.
+// a verdict. See journal/decisions/transfer-cpu.md.
 type Hint [HintBytes]byte
 
 // coordinates are the X, Y, Z and T of a point.

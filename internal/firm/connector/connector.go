@@ -50,7 +50,7 @@ const (
 	ioTimeout          = 30 * time.Second
 	shutdownTimeout    = 5 * time.Second
 	// maxConnectionStreams lets one HTTP/2 connection wait for a round's worth of payments. At a lower limit, net/http's
-	// client dials once for each request that finds the connection full. See journal/connector.md.
+	// client dials once for each request that finds the connection full. See journal/decisions/connector.md.
 	maxConnectionStreams = 16384
 )
 

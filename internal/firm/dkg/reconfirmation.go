@@ -53,7 +53,7 @@ func (t *Transcript) checkAbandoned(deals []protocol.Hash) error {
 }
 
 // SelectStage returns the stage at which the party confirms result. It fails if the party has confirmed another result that may be final
-// in an exchange directory with further files. t must have all of the party's confirmations. See journal/consensus-two-final-beacon-keys.md.
+// in an exchange directory with further files. t must have all of the party's confirmations. See journal/bugs/consensus-two-final-beacon-keys.md.
 func (p *Party) SelectStage(t *Transcript, result *Result) (Stage, error) {
 	deals := listHashes(result.deals)
 	if t.hasConfirmed(p.index, deals, StageCommit) {

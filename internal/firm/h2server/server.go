@@ -3,7 +3,7 @@
 // net/http keeps a goroutine and 9 KiB of heap for each open request, and takes them before a handler can refuse it.
 // Here a detached request keeps about 500 bytes, and a Budget covers every connection and stream from its first frame.
 // Frames and header compression are those of golang.org/x/net/http2. There is no push, priority, CONNECT or response
-// trailer. See journal/connector-http2.md.
+// trailer. See journal/decisions/connector-http2.md.
 package h2server
 
 import (

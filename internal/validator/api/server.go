@@ -28,7 +28,7 @@ const (
 	ioTimeout       = 30 * time.Second
 	shutdownTimeout = 2 * time.Second
 	// net/http visits every open stream of a connection for each frame that it writes, so waiting requests
-	// are cheaper on several connections (journal/api-waiting.md).
+	// are cheaper on several connections (journal/decisions/api-waiting.md).
 	maxConnectionStreams = 500
 )
 

@@ -16,7 +16,7 @@ const shortWait = 2 * time.Second
 func isShortWait(wait time.Duration) bool { return wait > 0 && wait < shortWait }
 
 // computeMaxQueueDelay returns the delay in a worker queue above which a request with wait is refused. A client that times
-// out in the queue retries at once, and one that is refused backs off (journal/cheap-retries.md).
+// out in the queue retries at once, and one that is refused backs off (journal/decisions/cheap-retries.md).
 func computeMaxQueueDelay(queueTimeout, wait time.Duration) time.Duration {
 	if isShortWait(wait) {
 		return max(wait/4, queueTimeout/10)

@@ -74,7 +74,7 @@ type linkState struct {
 }
 
 // congestionWindow bounds the requested bytes that have not arrived, so that the queue of the slowest link
-// stays short. See journal/catch-up.md.
+// stays short. See journal/decisions/catch-up.md.
 type congestionWindow struct {
 	limitBytes, inFlightBytes int
 	// pacedUntil is when the requested bytes have left the token bucket.

@@ -10,7 +10,7 @@ import (
 )
 
 // Ledger time never decreases, so one block with a future timestamp expires transfers until real time has
-// caught up. See journal/ledger-time.md and journal/confirmed-clock.md. Times are in milliseconds.
+// caught up. See journal/decisions/ledger-time.md and journal/decisions/confirmed-clock.md. Times are in milliseconds.
 const (
 	// MaxClockSkew is how far a new block's timestamp may be ahead of the local clock.
 	MaxClockSkew protocol.Time = 5000

@@ -115,7 +115,7 @@ func (c *Core) advanceCommitteeVotes(r *round, quorum *CommitteeQuorum) {
 }
 
 // isLastVoteDue keeps the last step for the repair of a split. After a slow execution every step has started, and each
-// validator would otherwise vote in all of them at once, for the one block that it has executed. See journal/capacity.md.
+// validator would otherwise vote in all of them at once, for the one block that it has executed. See journal/decisions/capacity.md.
 func (c *Core) isLastVoteDue(r *round, choice *candidate) bool {
 	p := r.period
 	// The other proposers' executions take about as long as the one that delayed the first vote.

@@ -8,7 +8,7 @@ import (
 
 // Verifying committee votes is the largest cost of a round, and a vote for another block than the best
 // candidate's is rarely part of a quorum. So it stays unverified until that block has enough support.
-// See journal/one-host-efficiency.md.
+// See journal/decisions/one-host-efficiency.md.
 
 // deferCommitteeVote reports whether m is stored, or is a repeat of a stored vote. Votes of aggregators
 // and votes with an unknown priority are never deferred, because they carry more than their seats.

@@ -8,7 +8,7 @@ import (
 )
 
 // A period lasts a number of quorum round trips, and not only a number of seconds. So it waits for a slow minority that a
-// quorum needs, and no estimate can outlast the slowness. See journal/tick-votes.md.
+// quorum needs, and no estimate can outlast the slowness. See journal/decisions/tick-votes.md.
 const (
 	// The quorum of lastStepTick shows that the votes of the earlier committee steps have arrived. That of fetchTick leaves
 	// time to fetch their leading proposal.

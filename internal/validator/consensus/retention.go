@@ -8,7 +8,7 @@ import (
 
 // Faulty stake can complete a prepare quorum in secret and reveal it any number of periods later. Its block
 // must then still be available, although a validator's storage for one round is bounded. Three rules
-// achieve both; see journal/withheld-quorums.md.
+// achieve both; see journal/decisions/withheld-quorums.md.
 //
 //  1. A validator retains the first firstEmptyPeriod blocks that it prepares until the round is applied.
 //  2. From firstEmptyPeriod on, a block without a PrepareQuorum must be empty.

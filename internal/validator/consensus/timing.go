@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// journal/consensus-timers.md has the measurements behind these values.
+// journal/decisions/consensus-timers.md has the measurements behind these values.
 const (
 	minPriorityTimeout     = 10 * time.Millisecond
 	maxPriorityTimeout     = 1500 * time.Millisecond
@@ -21,7 +21,7 @@ const (
 	// without that, and would only add load when they are late.
 	shortIntervalLimit = time.Second
 	// maxStallDelay is the median lateness of timers up to which short rounds keep their pace. A validator that slowed down
-	// for less would start each round after its peers, and split their committee. See journal/round-cost.md.
+	// for less would start each round after its peers, and split their committee. See journal/decisions/round-cost.md.
 	maxStallDelay = 20 * time.Millisecond
 	// laterPeriodDelay is the message delay after period 0. Ticks lengthen a period on slower links.
 	laterPeriodDelay = 200 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// journal/listing.md has the measurements behind these values.
+// journal/decisions/listing.md has the measurements behind these values.
 const (
 	// The latest maxAnswerCount answers decide about a batch.
 	minAnswerCount, maxAnswerCount = 8, 32

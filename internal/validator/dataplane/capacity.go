@@ -7,7 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/percentile"
 )
 
-// journal/one-rate.md has the measurements behind these values. Rates are in shard bytes a second.
+// journal/decisions/one-rate.md has the measurements behind these values. Rates are in shard bytes a second.
 const (
 	// A load under minSurgeLoad fits the slowest supported link, of 100 Mbit/s.
 	minSurgeLoad = 5.5e6

@@ -101,7 +101,7 @@ func (c *chain) getOverdueTime() time.Duration {
 }
 
 // isBlockOverdue reports that the votes need the links: nothing is then cut, sent again, forwarded or repaired in the
-// background, except operations. See journal/late-rounds.md.
+// background, except operations. See journal/decisions/late-rounds.md.
 func (c *chain) isBlockOverdue(now time.Duration) bool { return now > c.getOverdueTime() }
 
 // computeSendingTime returns the time since startTime, or since the latest overdue block, in which data could be sent.

@@ -17,7 +17,7 @@ const (
 
 	// Parity beyond the expected loss lets a receiver skip the slowest shards. That gains little on
 	// steady links and much on jittery ones, so it rises linearly between these points.
-	// journal/erasure-parity.md has the measurements.
+	// journal/decisions/erasure-parity.md has the measurements.
 	lowJitter, lowJitterSurplus   = 120 * time.Millisecond, 0.10
 	highJitter, highJitterSurplus = 170 * time.Millisecond, 0.52
 

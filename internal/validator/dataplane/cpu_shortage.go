@@ -6,7 +6,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
 )
 
-// journal/collapse-under-cpu-shortage.md has the measurements behind these values.
+// journal/bugs/collapse-under-cpu-shortage.md has the measurements behind these values.
 const (
 	// Each slowdownUnit of timer lateness adds the usual length to a timeout, up to maxSlowdown times that in all.
 	slowdownUnit, maxSlowdown = 100 * time.Millisecond, 8

@@ -7,7 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 )
 
-// journal/few-senders.md has the measurements behind these values.
+// journal/decisions/few-senders.md has the measurements behind these values.
 const (
 	// A transaction that has missed this many deadlines goes into a batch of this validator. A validator that
 	// waits for the CPU makes more attempts, because it probably causes the misses itself.

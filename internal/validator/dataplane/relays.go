@@ -31,7 +31,7 @@ const (
 	// A degraded relay that delivers under minRelativeDelivery of what the others do counts as silent.
 	minRelativeDelivery = 0.5
 	// These shares of the relays that are not silent may be avoided. With a backlog the links are full, so a degraded
-	// relay's shards would overflow the others. journal/relay-avoidance.md has the measurements.
+	// relay's shards would overflow the others. journal/decisions/relay-avoidance.md has the measurements.
 	maxAvoidedShare, maxAvoidedShareWithBacklog = 0.34, 0.125
 )
 

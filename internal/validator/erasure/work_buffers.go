@@ -13,7 +13,7 @@ const maxWorkBuffers = 256
 //
 // The codec requests 32 KiB for each buffer, up to 8 MiB for one call, and uses only the first shard
 // length of each. So the buffers of a set overlap, at a stride of maxShardBytes.
-// See journal/one-host-efficiency.md.
+// See journal/decisions/one-host-efficiency.md.
 type workAllocator chan [][]byte
 
 var sharedWorkAllocator = make(workAllocator, runtime.GOMAXPROCS(0)+1)

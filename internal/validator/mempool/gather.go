@@ -8,7 +8,7 @@ import (
 )
 
 // One verification of many signatures has a fixed cost of about 1 ms, so the workers start one for all received batches in each
-// gatherInterval, unless those reach jobsPerWorker or maxGatherBytes sooner. See journal/transfer-cpu.md.
+// gatherInterval, unless those reach jobsPerWorker or maxGatherBytes sooner. See journal/decisions/transfer-cpu.md.
 const (
 	gatherInterval = 25 * time.Millisecond
 	jobsPerWorker  = 12

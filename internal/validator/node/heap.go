@@ -16,7 +16,7 @@ import (
 )
 
 // Go lets the heap grow to twice its live size. A large heap here is mostly batches and tables without pointers, which cost
-// little to mark, so it gets maxHeapHeadroom instead, and at least minGCPercent. See journal/capacity.md.
+// little to mark, so it gets maxHeapHeadroom instead, and at least minGCPercent. See journal/decisions/capacity.md.
 const (
 	maxHeapHeadroom  = 512 << 20
 	minGCPercent     = 30
@@ -26,7 +26,7 @@ const (
 	heapCheckInterval = 500 * time.Millisecond
 )
 
-// See journal/faulty-members-exceed-memory.md.
+// See journal/bugs/faulty-members-exceed-memory.md.
 const (
 	documentedMemoryBytes = 4 << 30
 	// nonRuntimeBytes are for the program's code, the C heap and the kernel's buffers.

@@ -20,7 +20,7 @@ const (
 	// Write-back covers whole chunks, so that the page that takes the next append is not written twice.
 	writebackChunkBytes = 256 << 10
 	// Write-back starts once minWritebackBytes await a Sync. Less is synced in a few milliseconds, and Linux
-	// throttles write-back so that it can hold up every fsync of the disk; see journal/one-host-efficiency.md.
+	// throttles write-back so that it can hold up every fsync of the disk; see journal/decisions/one-host-efficiency.md.
 	minWritebackBytes = 768 << 10
 	pageBytes         = 4096
 	scanChunkBytes    = 64 << 10

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A peer that got Data in each of the last minDenseIntervals gets more only at the end of a holdInterval, or once a turn's worth
-	// waits. The socket then sends those packets as one, at a fraction of their cost. See journal/packet-cost.md.
+	// waits. The socket then sends those packets as one, at a fraction of their cost. See journal/decisions/packet-cost.md.
 	holdInterval      = 10 * time.Millisecond
 	minDenseIntervals = 4
 	// The sender's own timer is maxReleaseDelay late, because the next read of the socket wakes it more cheaply.

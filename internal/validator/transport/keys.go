@@ -54,7 +54,7 @@ func (t *Transport) findLocalKey(publicPrefix []byte) *localKey {
 
 // keyPair is one local key and one key of a peer, with their cached static Diffie-Hellman secret.
 // It is also the handshake's noise.DHFunc, on curve25519-voi, which is faster than
-// noise.DH25519; see journal/peer-handshake.md.
+// noise.DH25519; see journal/decisions/peer-handshake.md.
 type keyPair struct {
 	local  *localKey
 	remote protocol.PublicKey

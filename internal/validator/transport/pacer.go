@@ -9,7 +9,7 @@ const (
 	// initialSendBytesPerSecond fits the slowest supported link, of 100 Mbit/s.
 	initialSendBytesPerSecond = 11_500_000
 	// Data and Fetch have a burst of bulkBurstTime at the rate, and at least minBulkBurstBytes. A larger one would
-	// wait in the queue of a slow or shared link, where votes cannot overtake it. See journal/fan-out.md.
+	// wait in the queue of a slow or shared link, where votes cannot overtake it. See journal/decisions/fan-out.md.
 	bulkBurstTime     = 11 * time.Millisecond
 	minBulkBurstBytes = 256 << 10
 	// Consensus may send consensusBurstTime more, which fits a link's queue of 200 ms.

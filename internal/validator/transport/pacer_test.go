@@ -109,7 +109,7 @@ func TestSendingRateFollowsTheLinkAndKeepsVotesAhead(t *testing.T) {
 	}
 }
 
-// About 1 run in 50 misses these rates. See journal/loosened-tests.md.
+// About 1 run in 50 misses these rates. See journal/measurements/loosened-tests.md.
 func TestMedianSendingRateUnderJitter(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		conditions                                     transporttest.Conditions

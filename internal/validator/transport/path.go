@@ -26,7 +26,7 @@ const (
 )
 
 // path is what is known about the datagram sizes that reach one peer. Ordinary traffic confirms the
-// full size, so that a healthy path needs almost no probe. See journal/path-mtu.md.
+// full size, so that a healthy path needs almost no probe. See journal/decisions/path-mtu.md.
 type path struct {
 	// confirmedAt is when the peer last reported a datagram of MaxDatagram bytes.
 	confirmedAt instant

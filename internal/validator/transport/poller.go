@@ -26,7 +26,7 @@ const (
 )
 
 // socketPoller reads a Socket. It wakes for each packet while traffic is sparse, every pollInterval while
-// it is dense, and less often while the CPU is contended. See journal/socket-polling.md.
+// it is dense, and less often while the CPU is contended. See journal/decisions/socket-polling.md.
 type socketPoller struct {
 	socket       Socket
 	packets      []Packet

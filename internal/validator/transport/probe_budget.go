@@ -5,7 +5,7 @@ import "time"
 const (
 	// Each peer has a token bucket for the pings and initiations that test its session. It holds probeBurst tokens, and gains
 	// one in probeSpacing times the peer count. So all peers' buckets gain 200 a second together, and so do the buckets that
-	// all peers have for one validator. See journal/heavy-loss.md.
+	// all peers have for one validator. See journal/decisions/heavy-loss.md.
 	probeBurst   = 2 * probeAttempts
 	probeSpacing = 5 * time.Millisecond
 	// Retries by timer leave reservedProbeTokens for the packets that show a peer's return.

@@ -64,7 +64,7 @@ type WeightedPeer struct {
 }
 
 // RateControl keeps the Pacer's rate just under the outbound link's capacity, so that a backlog waits in this
-// validator, where consensus messages overtake it. The rate survives idle time. See journal/pacing.md.
+// validator, where consensus messages overtake it. The rate survives idle time. See journal/decisions/pacing.md.
 //
 // The rate rises only by a pulse: a backlog's first bytes leave early, between two ping trains, and the
 // trains' distance on arrival shows how fast the link carried them. A pulse is bounded in bytes, so it cannot

@@ -23,7 +23,7 @@ type mmsghdr struct {
 // udpSocket keeps its descriptor out of Go's network poller, which would wake a thread for every
 // packet. Only a private epoll instance is in the poller. It watches a timerfd and, during Wait, the
 // socket. A Go timer or an ordinary system call would also wake the runtime's monitor thread, so
-// neither is used. See journal/socket-polling.md.
+// neither is used. See journal/decisions/socket-polling.md.
 type udpSocket struct {
 	// closeMutex is held for reading around every use of a descriptor number.
 	closeMutex      sync.RWMutex

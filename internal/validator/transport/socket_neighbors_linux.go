@@ -17,7 +17,7 @@ const (
 
 // neighborFilter keeps stopped hosts on the local subnet from filling the send buffer. Linux holds the packets for such a host
 // until its address resolution fails after 3 s, and charges them to the socket, up to unres_qlen_bytes for each host.
-// See journal/stopped-neighbors.md.
+// See journal/bugs/stopped-neighbors.md.
 type neighborFilter struct {
 	unresolvedAddresses map[netip.Addr]bool
 	readTime            time.Time

@@ -10,7 +10,7 @@ const (
 )
 
 // spreader sends evenly: at the recently used rate, plus what clears the backlog in the spread time. A short queue may
-// be shared, so no pulse shows which part of the link is free, and bursts at any fixed rate would collide. See journal/short-queues.md.
+// be shared, so no pulse shows which part of the link is free, and bursts at any fixed rate would collide. See journal/decisions/short-queues.md.
 type spreader struct {
 	// The bucket's rate is 0 while the queue is long.
 	tokenBucket

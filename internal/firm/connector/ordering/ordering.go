@@ -1,5 +1,5 @@
 // Package ordering selects the payments from one account that can be in flight together, and still get the results of their order.
-// The ledger orders transfers only inside a transaction. See journal/connector-order-with-another-sender.md.
+// The ledger orders transfers only inside a transaction. See journal/bugs/connector-order-with-another-sender.md.
 package ordering
 
 import (

@@ -16,7 +16,7 @@ const (
 	minPinnedPerCore = 2
 	// From minBatchScheduledPerCore validators on each core, context switches take a large part of the
 	// CPU. A waking thread then preempts no other, and timers may expire late, by timerSlackPerValidator
-	// for each validator of the core. See journal/one-host-efficiency.md.
+	// for each validator of the core. See journal/decisions/one-host-efficiency.md.
 	minBatchScheduledPerCore = 8
 	timerSlackPerValidator   = 250 * time.Microsecond
 	maxTimerSlack            = 8 * time.Millisecond

@@ -12,7 +12,7 @@ const syncTimeSlice = 100 * time.Microsecond
 
 // runWithWakePreemption calls sync outside SCHED_BATCH, if the lab has set that policy. An fsync sleeps
 // several times, and holds one of the disk's few write-back tokens while it waits for the CPU.
-// See journal/one-host-efficiency.md.
+// See journal/decisions/one-host-efficiency.md.
 func runWithWakePreemption(sync func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

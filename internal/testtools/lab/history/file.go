@@ -25,7 +25,7 @@ const (
 )
 
 // storedChunk keeps the answers, which are most of a history, as columns of differences between
-// neighbors. See journal/lab-history.md.
+// neighbors. See journal/decisions/lab-history.md.
 type storedChunk struct {
 	Chunk
 	AnswerColumns [columnCount][]int64

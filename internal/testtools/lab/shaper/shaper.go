@@ -1,5 +1,5 @@
 // Package shaper adds delay, jitter, loss, bandwidth caps and partitions to a validator's UDP socket.
-// The receiver holds each packet, so packets in flight outlive their sender. See journal/lab-shaper.md.
+// The receiver holds each packet, so packets in flight outlive their sender. See journal/decisions/lab-shaper.md.
 package shaper
 
 import (

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Unit costs in CPU time. journal/data-plane-simulation.md has their sources.
+// Unit costs in CPU time. journal/decisions/data-plane-simulation.md has their sources.
 const (
 	receiveCost, sendCost = 10 * time.Microsecond, 8 * time.Microsecond // for each packet
 	openCodewordCost      = 50 * time.Microsecond

@@ -12,7 +12,7 @@ import (
 // Check names a property of every run.
 type Check string
 
-// journal/data-plane-simulation.md describes each check.
+// journal/decisions/data-plane-simulation.md describes each check.
 const (
 	CheckBoundedFlight Check = "bounded flight"
 	CheckOneCopy       Check = "one copy"

@@ -1,6 +1,6 @@
 // Package simulation runs the production consensus.Core, dataplane.Core, catchup.Core and transport.Scheduler of many
 // validators in virtual time, from a seed, under CPU and link budgets. Cryptography, the ledger and the clients are models.
-// journal/joint-simulator.md has the method and its limits.
+// journal/decisions/joint-simulator.md has the method and its limits.
 package simulation
 
 import (

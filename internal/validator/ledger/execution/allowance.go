@@ -9,7 +9,7 @@ import (
 )
 
 // AllowanceStage is a point at which an allowance is enforced. Its value is the number of full blocks by which a
-// firm's use must exceed the burst, so what one stage has accepted passes the next. See journal/allowances.md.
+// firm's use must exceed the burst, so what one stage has accepted passes the next. See journal/decisions/allowances.md.
 type AllowanceStage int64
 
 // The stages, in the order of a transaction's path. StageExecution is a consensus rule.

@@ -10,7 +10,7 @@ import (
 )
 
 // Plain transfers and the steps of pending ones execute in four steps: planEntry, claimPosition, applyPlans and fillEntries. The
-// first and the last use all cores. The other two are serial, and overlap. See journal/ledger-throughput.md.
+// first and the last use all cores. The other two are serial, and overlap. See journal/decisions/ledger-throughput.md.
 
 // entryPlan is the state of an entry between those steps.
 type entryPlan struct {

@@ -7,7 +7,7 @@ import (
 )
 
 // A transaction that takes no position changes nothing, so a block without it has the same execution. Only that
-// pruned block is stored, and each of its transactions is charged to its signer. See journal/allowances.md.
+// pruned block is stored, and each of its transactions is charged to its signer. See journal/decisions/allowances.md.
 
 // batchEnd is the number of rows and of positions of a block up to the end of one batch.
 type batchEnd struct{ rowCount, positionCount int }

@@ -8,7 +8,7 @@ import (
 )
 
 // An account's queue is one doubly linked list for each priority. Reading it takes one lookup for each payment, where a range of rows would
-// also pass the tombstones of all cancelled ones. See journal/queues.md.
+// also pass the tombstones of all cancelled ones. See journal/decisions/queues.md.
 
 const priorityCount = int(protocol.PriorityLow) + 1
 

@@ -9,7 +9,7 @@ import (
 
 // Table is an insert-only map for keys whose keyed 64-bit hash the caller has already. A lookup of an
 // absent key reads one cache line, where a built-in map hashes the key again and reads three; see
-// journal/ledger-throughput.md. The hash must be uniform, and unknown to clients.
+// journal/decisions/ledger-throughput.md. The hash must be uniform, and unknown to clients.
 type Table[Key comparable, Value any] struct {
 	// A slot is 0, or the high half of an entry's hash above the entry's index plus 1. At most half are used.
 	slots   []uint64

@@ -62,7 +62,7 @@ func (c *catalog) findBase(height uint64) int {
 // RunCompactor writes each state once the change log has reached it. It returns when ctx ends, or with the first error.
 //
 // Each state starts after a random time up to getMaxDelay(), or as soon as it is awaited. Validators that share a disk would
-// otherwise all sync their files at once, and delay their votes. See journal/one-host-efficiency.md.
+// otherwise all sync their files at once, and delay their votes. See journal/decisions/one-host-efficiency.md.
 func (s *Store) RunCompactor(ctx context.Context, getMaxDelay func() time.Duration) (err error) {
 	defer func() { s.updateShared(func() { s.compactorErr = err }) }()
 	current := s.getShared()

@@ -1,6 +1,6 @@
 // Package idindex finds the row of a key in a keytable.Table. It takes 6 bytes of disk for each key, and a fixed amount
 // of memory. The newest keys are in hot runs, which have filters in memory, and all others in at most two cold runs. So a
-// lookup of an absent key reads the disk at most twice, or three times during a long merge, and not at all for a recent UUIDv7. See journal/id-index.md.
+// lookup of an absent key reads the disk at most twice, or three times during a long merge, and not at all for a recent UUIDv7. See journal/decisions/id-index.md.
 //
 // It has no write-ahead log and no manifest. Its owner stores its State.
 package idindex

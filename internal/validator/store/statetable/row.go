@@ -1,5 +1,5 @@
 // Package statetable is an ordered map with deletion, for the state of execution other than balances. Changes holds one block's
-// rows in memory, and Runs holds those of all flushed blocks on disk. See journal/state-table.md.
+// rows in memory, and Runs holds those of all flushed blocks on disk. See journal/decisions/state-table.md.
 package statetable
 
 import (

@@ -92,7 +92,7 @@ rebuilt no index, and certified further transfers. No test opened stored files o
 
 ## Open
 
-[guarantees.md](../docs/guarantees.md#what-faulty-members-can-still-do) states the first five for users, and `api.md` and
+[guarantees.md](../../docs/guarantees.md#what-faulty-members-can-still-do) states the first five for users, and `api.md` and
 `storage.md` the last two. Only the first has a test.
 
 - **Copied keys.** A firm can register a public key that it saw in a proposal or a pending operation, and that

@@ -70,7 +70,7 @@ A broken invariant is a panic, which can hide other failing tests.
 After the last fix below, 160,000 seeds from 200,001 certified 1,537,047 blocks with no violation.
 Three seeds with 2,000 validators passed in 7 minutes and 5 GiB.
 
-The simulator found no safety defect. It found two timing defects, described in [consensus-timers.md](consensus-timers.md),
+The simulator found no safety defect. It found two timing defects, described in [consensus-timers.md](../decisions/consensus-timers.md),
 and one halt, in seed 231,002. A lagging validator verified a commit quorum four rounds ahead, kept only its height, and
 stopped voting in that round. The one validator that had applied the block then lost its disk, so catch-up had no source,
 and the rest were short of a quorum. A validator now keeps the quorum, and decides its round with it on arrival there.

@@ -10,7 +10,7 @@ A model that listed the project's promises found 17 pairs of statements that dis
 | 4 | Refusal after 500 ms | The wait is measured in the caller's own queue, and cores are shared by used time | api.md is corrected. New: `TestSaturatedWorkersRefuseOnlyTheFirmsThatSaturateThem`, with 59 flooding firms on two workers. By arithmetic, over 50 flooding firms for each worker can still delay another by 500 ms |
 | 5 | Clients need no change | True for the validator's API. The connector's and the commands' changes are released, and fixed false answers, so they cannot be undone | upgrades.md says which clients it means |
 | 6 | Rollback | An earlier release refuses a later storage version | upgrades.md states that first |
-| 7 | A file pays nothing twice | True for an unchanged file, and for an edited one with a marker, a record or an unchanged certified row | The search now also reads the debit accounts' statements. The rest is a known shortfall; [edited-batch-without-marker.md](edited-batch-without-marker.md) shows why |
+| 7 | A file pays nothing twice | True for an unchanged file, and for an edited one with a marker, a record or an unchanged certified row | The search now also reads the debit accounts' statements. The rest is a known shortfall; [edited-batch-without-marker.md](../bugs/edited-batch-without-marker.md) shows why |
 | 8 | A position within 2 minutes | No such limit exists | Already resolved: connector.md and the 404 name no time |
 | 9 | Concurrent calls | A first attempt sends `Prefer: all-valid`, so an unknown account is refused. A retry cannot: a validator may hold the transaction, and only a certified rejection is then true before the expiry. Neither outcome moves money | The comment of `Send` and api.md state the same rule. Restoring `refused` would give a false final answer |
 | 10 | Answers of fallbacks | An answer without a proof is discarded, and a validator of `URLs` is asked | The comment in client/client.go is corrected |

@@ -50,7 +50,7 @@ so even the loosened limits failed at times. The case "200 Mbit link with jitter
 **Open.** One pulse has an error of about 8% under 300 ms of jitter, and a peer's control limit allows few more pings. So 1 or 2 runs in 100 still miss the floors of 23 MB/s, and of 95 MB/s after 4 s. Single runs keep 22 and 85, which is weaker than
 before bd4bb41. `TestMedianSendingRateUnderJitter` holds the median of five runs to the old floors. The 200 Mbit/s case still misses its 21 MB/s, by up to 3%, in 1 or 2 runs of 100, and one run dropped packets.
 With the final code, that case failed 3 of 141 runs, once with a vote at 157 ms. The in-order case passed all 140, and `TestSendingRateAfterAChange` all 47.
-`TestOneNoisyPulseDoesNotRaiseTheRateAboveTheLink` is expected to fail. [pacer-noisy-pulse.md](pacer-noisy-pulse.md) has the later fixes and counts.
+`TestOneNoisyPulseDoesNotRaiseTheRateAboveTheLink` is expected to fail. [pacer-noisy-pulse.md](../bugs/pacer-noisy-pulse.md) has the later fixes and counts.
 
 ## The lag invariant
 

@@ -55,7 +55,7 @@ moves that to the 0.42 quantile. Simulated alone with `BenchmarkProfiles`, 60 ro
 | Jitter | 3048 | 2938 | 151, then 169 |
 | Slow links | 3598 | 3553 | 158, then 178 |
 
-journal/scale-runs.md has the result on real validators.
+journal/measurements/scale-runs.md has the result on real validators.
 
 ## Growth with the period
 

@@ -1,6 +1,6 @@
 # Status 400 for a message that ec07d0b pays
 
-Found by a model tester. It was known from [payment-review.md](payment-review.md), and has no script.
+Found by a model tester. It was known from [payment-review.md](../measurements/payment-review.md), and has no script.
 
 **Symptom.** Before protocol version 3, a document with over 64 attributes, a long namespace or a colon in a name got status 400, while a connector of ec07d0b could settle it.
 

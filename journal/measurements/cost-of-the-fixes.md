@@ -22,7 +22,7 @@ so the fixed code did not face the same shortage there. It received 1.93 bytes f
 Without a fault, and after a halt whose clients stay with their own validators, no cost is measurable.
 
 In `partition-64`, whose clients retry at arbitrary validators, the drain is 26 s longer and the gap 1.8 s longer, by the medians. The likely cause is the window through which
-[copies now leave after a halt](collapse-under-cpu-shortage.md), which prevents the collapse of `repeated-partitions-131`. The fixes were not measured apart, so that is not established.
+[copies now leave after a halt](../bugs/collapse-under-cpu-shortage.md), which prevents the collapse of `repeated-partitions-131`. The fixes were not measured apart, so that is not established.
 
 ## Unpaired runs
 

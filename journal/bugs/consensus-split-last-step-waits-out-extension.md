@@ -24,6 +24,6 @@ Two related causes showed in the same runs:
 
 **Cost.** None measured: with a quorum that stays slow, mean intervals fell or stayed equal.
 
-**A narrow split** among validators without seats still waited for up to a minute. [Tick votes](tick-votes.md) replaced these rules, and ended that.
+**A narrow split** among validators without seats still waited for up to a minute. [Tick votes](../decisions/tick-votes.md) replaced these rules, and ended that.
 
 **Tests.** `TestLedgerResumesAfterASplitLastStep` and `TestLedgerResumesAfterANarrowSplitAmongSmallValidators`.

@@ -54,7 +54,7 @@ Without it all 12 did, and in four no block came within 3 s. The pause alone doe
 | --- | --- |
 | Consensus takes 25 ms of CPU time in a round among 120 validators; the model charged 15. A real run gives 37 ms on a slow host | `TestWorkShrinksWhileTheCPUIsShort` has a cost factor of 1.45 instead of 2, for the same total demand. At 2, blocks were 28 s apart; at 1.5, 6.1 s |
 | The transport stops sending data to a validator that it does not hear. That one takes its lag for a halt, and accepts clients again | The model of reachability includes the node's refusal while it is cut off, which covers this |
-| Private delivery adds over 4 s in seeds 50618 and 51814, which the model of consensus passed | They became seeds of [faulty-stake-delays-a-firm](faulty-stake-delays-a-firm.md) |
+| Private delivery adds over 4 s in seeds 50618 and 51814, which the model of consensus passed | They became seeds of [faulty-stake-delays-a-firm](../bugs/faulty-stake-delays-a-firm.md) |
 | The pause of a late round now stops the senders in a halt, so no test needed the window | `TestFlightIsBoundedBeforeABlockIsOverdue` does |
 
 With the rate that each validator derives from its reception, the 16 validators drain in 24 to 26 s, with gaps of 2.3 s (four seeds). **With a queue of 5 ms they do not carry the load even before the fault:**

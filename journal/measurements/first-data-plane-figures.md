@@ -4,7 +4,7 @@ These runs were not repeated after the data plane was replaced, or only on other
 
 ## Method
 
-Each row is one run of [the lab](../docs/lab.md) with the default configuration, unless it gives a range. Every run in the tables had no
+Each row is one run of [the lab](../../docs/lab.md) with the default configuration, unless it gives a range. Every run in the tables had no
 violation and certified every valid transfer. CPU is the mean of the validators, and memory is the largest. Runs on one host
 are from commit 6f6d9ba. Runs on several hosts are from 1129dce, which differs in batcher failover, in its response to saturated
 CPUs, and in the send burst of networks of up to 33 validators.
@@ -17,7 +17,7 @@ bin/dovetail-lab run scenarios/wan-64.json --report report.json --html report.ht
 | Hardware | Description |
 | --- | --- |
 | One host | A virtual machine with 32 vCPUs of an AMD EPYC (family 26, 2.6 GHz), 128 GiB, and ext4 on a virtual disk |
-| N hosts | N virtual machines with 8 vCPUs of an AMD EPYC, run [with `--hosts`](../docs/lab.md#several-hosts). Their traffic passes through tunnels that use about 1.5 of those cores, and their processors differ in speed by up to a factor of 2 |
+| N hosts | N virtual machines with 8 vCPUs of an AMD EPYC, run [with `--hosts`](../../docs/lab.md#several-hosts). Their traffic passes through tunnels that use about 1.5 of those cores, and their processors differ in speed by up to a factor of 2 |
 
 ## Latency and resources
 

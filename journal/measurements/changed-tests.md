@@ -59,7 +59,7 @@ A model reviewer that wrote none of these changes read them, and also the histor
 
 Each of the 14 tests with `require.ExpectFailure` was run, and showed the violation that its name and the README state. That call skips either way, so only their setup can fail a run.
 
-`TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` showed a regression: the search's time limit ended before a payment that a552e61 found. [That limit is removed](edited-batch-without-marker.md). The case now passes as `TestUnmarkedBatchInASlowArchiveIsNotPaidAgain`, which replaces the test of the time limit, and the expected failure exceeds the counted limits. `TestUnreadableStatementIsNoNegativeResult` replaces `TestIncompleteStatementIsSearchedAndANewBatchNeedsConfirmation`, which let `--new-rows` skip a broken connection. These three changes came after the review.
+`TestUnmarkedBatchBeyondTheSearchIsNotPaidAgain` showed a regression: the search's time limit ended before a payment that a552e61 found. [That limit is removed](../bugs/edited-batch-without-marker.md). The case now passes as `TestUnmarkedBatchInASlowArchiveIsNotPaidAgain`, which replaces the test of the time limit, and the expected failure exceeds the counted limits. `TestUnreadableStatementIsNoNegativeResult` replaces `TestIncompleteStatementIsSearchedAndANewBatchNeedsConfirmation`, which let `--new-rows` skip a broken connection. These three changes came after the review.
 
 A model tester checked the changes after a0349cb. The replacement test, which now adds its validators with a small stake, is as strict; its old setup could reach the documented halt. The promise check allows one marker with a random ID
 for each rerun. The search's tests are right, except that a truncated statement lost its case with `--new-rows`; files-lost-segment-blocks-new-batches.md restores it.
@@ -73,7 +73,7 @@ Model testers that wrote none of these changes judged them.
 | Test | Verdict |
 | --- | --- |
 | `TestSubmitSplitsAtTheRequestLimit` | The old assertion was wrong: `Submit` promises the order of outcomes, not of requests. Each of four mutations of the limit fails it in 100 of 100 runs |
-| Promise check: [a pending retry](promise-check-pending-retry.md) | The old rule was wrong, and each condition of the exception is tested |
+| Promise check: [a pending retry](../bugs/promise-check-pending-retry.md) | The old rule was wrong, and each condition of the exception is tested |
 | Title samples that moved from accepted to refused without a control | Four had to move, because they have the form of a cut file's control. Moving `Payments: 2027` and `Payments` above `2027` was a loosening |
 | The scripts `files-key-value-title-refused` and `files-identifier-in-title-refused` | They are wrong for six titles such as `Type,Payments` above `Company,4711`, which have the form of a count. Each refusal names the value, and `--control-total` settles it |
 | `TestRunWithoutProofsDoesNotCountTheRowOfAnotherRun` | As strict. Without proofs, a run cannot know that a row is an earlier run's |

@@ -3,7 +3,7 @@
 **Problem.** In the drain on 2,000 validators, a proposal's voters waited 1.2 s for its batches, against 6 ms before the halt. A score confirmed a batch as soon as four more
 validators held it than lacked it, which a batch at 55% of stake soon reaches, and the verdict was final. Reopened verdicts, two denial weights and disputes each patched one case of that.
 
-**Rule.** Each batch keeps its last 32 answers until it leaves. 80% lists it at once, and a majority one repair time later. [The manual](../docs/data-plane.md#proposals) has the table.
+**Rule.** Each batch keeps its last 32 answers until it leaves. 80% lists it at once, and a majority one repair time later. [The manual](../../docs/data-plane.md#proposals) has the table.
 
 The figures are the worst firm's added p99, as a mean over 12 hard seeds of each attack (jitter of 100 ms or more, stake of 20% or more), in the simulator whose consensus was a model. Differences of 0.4 s are noise.
 

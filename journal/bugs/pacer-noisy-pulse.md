@@ -1,6 +1,6 @@
 # One noisy pulse set the sending rate too low or too high
 
-- **Found by** repeated runs of `TestSendingRateFollowsTheLinkAndKeepsVotesAhead`, of which about 2% failed ([loosened-tests.md](loosened-tests.md)). Its limits and seed are unchanged.
+- **Found by** repeated runs of `TestSendingRateFollowsTheLinkAndKeepsVotesAhead`, of which about 2% failed ([loosened-tests.md](../measurements/loosened-tests.md)). Its limits and seed are unchanged.
 - **Symptom.** Under 300 ms of jitter, the rate stayed over 12% below the link, or rose 20% above it and overflowed the queue.
 
 | Cause | Fix |

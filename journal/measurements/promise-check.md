@@ -4,7 +4,7 @@
 
 The lab's checker imports the validator's own `protocol`, `client` and `verify` packages, so a mistake that they share is
 invisible to it. The promise check was written by a model that wrote none of the validator, from the documents, the
-JSON types and the TypeScript verifier. [docs/guarantees.md](../docs/guarantees.md) has its command and its rules.
+JSON types and the TypeScript verifier. [docs/guarantees.md](../../docs/guarantees.md) has its command and its rules.
 
 ## Choices
 

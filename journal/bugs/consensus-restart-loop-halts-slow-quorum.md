@@ -36,4 +36,4 @@ Script: `consensus-failed-starts-delay-resumption`, by a model tester. It is a c
 
 **Cause.** The failed starts doubled its interval to 180 s, so its return suspended nothing. Its fence keeps it from voting in that period, whose extension the others wait out, for at most a minute.
 
-**Fix.** [Tick votes](tick-votes.md) replaced the measured extension and the doubling. `TestLedgerResumesWhenAValidatorReturnsAfterFailedStarts` tests it.
+**Fix.** [Tick votes](../decisions/tick-votes.md) replaced the measured extension and the doubling. `TestLedgerResumesWhenAValidatorReturnsAfterFailedStarts` tests it.

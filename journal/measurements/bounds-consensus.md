@@ -11,9 +11,9 @@ the driver's.
 
 | Bound | What faulty stake could do | Now | Test |
 | --- | --- | --- | --- |
-| 8 retained blocks, oldest evicted | Reveal a prepare quorum whose block nobody holds: a permanent halt (B3) | [withheld-quorums.md](withheld-quorums.md) | `TestBlocksWithBatchesAreRetainedForTheWholeRound`, `TestLateQuorumBecomesLockOnlyWithItsBody` |
+| 8 retained blocks, oldest evicted | Reveal a prepare quorum whose block nobody holds: a permanent halt (B3) | [withheld-quorums.md](../decisions/withheld-quorums.md) | `TestBlocksWithBatchesAreRetainedForTheWholeRound`, `TestLateQuorumBecomesLockOnlyWithItsBody` |
 | Verified vote subsets are added without a check | Make their sum the identity: a permanent halt (B2) | A sum of several subsets is checked for the identity, in all three kinds of vote | `TestVotesOfCancellingKeysSpoilNoQuorum` |
-| Timer growth up to period 32 | Make a period last minutes (B4) | [consensus-timers.md](consensus-timers.md) | `TestLedgerResumesAfterHundredsOfPeriods` |
+| Timer growth up to period 32 | Make a period last minutes (B4) | [consensus-timers.md](../decisions/consensus-timers.md) | `TestLedgerResumesAfterHundredsOfPeriods` |
 | 32 lock ranks in a timeout quorum, and one timeout for each validator | Show 33 honest validators 33 different withheld locks. No timeout quorum could form again. Found by this list, and reproduced with 52 validators | A validator signs its timeout again when its lock rises, and a collector replaces the vote, once for each rise of its own lock | `TestLedgerResumesAfterMoreLockRanksThanOneTimeoutQuorumHolds` |
 | Resends go only to collectors and aggregators | Show a quorum or a seed only to the others. After one lost broadcast the two groups never spoke again. By reading | Each resend also goes to a random peer | `TestStalledValidatorReachesEveryPeer` |
 | Block states with a prepare quorum were kept for the round | Add one for each period | Only the locked and the retained blocks outlive a period | `TestRandomStalls` |

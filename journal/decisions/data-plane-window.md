@@ -3,7 +3,7 @@
 ## Problem
 
 The first data plane had eight controls that estimated capacity from indirect signs, and a constant ceiling. After a partition
-they fought each other; [data-plane-baseline.md](data-plane-baseline.md) has the figures. The replacement has one signal, the time
+they fought each other; [data-plane-baseline.md](../measurements/data-plane-baseline.md) has the figures. The replacement has one signal, the time
 until two thirds of stake have validated a batch, and one window on it.
 
 ## Trials

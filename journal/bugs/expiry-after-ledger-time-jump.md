@@ -1,6 +1,6 @@
 # Every transfer expired after a jump of ledger time
 
-A model reviewer took it from [ledger-time.md](ledger-time.md). Once ledger time was ahead by more than the expiry, every transfer expired on arrival until real time caught up. A client whose clock is slow had the same result.
+A model reviewer took it from [ledger-time.md](../decisions/ledger-time.md). Once ledger time was ahead by more than the expiry, every transfer expired on arrival until real time caught up. A client whose clock is slow had the same result.
 
 **Cause.** The Go client computed the expiry from its own clock only.
 

@@ -27,4 +27,4 @@ Until then, an undisputed result with a third of stake prevails, so that the oth
 
 **A regression,** found by a model tester: `finalize` created `confirmations/` first, so it recovered no shares into a read-only `--firm-dir` with writable key directories. It now creates it only when it confirms, after it has stored them.
 
-**Tests.** `TestCheaterWithTwoConfirmationsLeavesOneFinalResult`, `TestNoDeliveryOrderGivesTwoFinalResults`, `TestEverySplitEndsWithAFinalResult`, `TestFirmsCommitToOneResultWithoutEveryDealer`, and dkg/precedence_test.go. [changed-tests.md](changed-tests.md) has their mutations.
+**Tests.** `TestCheaterWithTwoConfirmationsLeavesOneFinalResult`, `TestNoDeliveryOrderGivesTwoFinalResults`, `TestEverySplitEndsWithAFinalResult`, `TestFirmsCommitToOneResultWithoutEveryDealer`, and dkg/precedence_test.go. [changed-tests.md](../measurements/changed-tests.md) has their mutations.

@@ -4,7 +4,7 @@
 
 | Runs | Commit | Later changes that can affect them |
 | --- | --- | --- |
-| `minority-faults-1000` | 3213386 | Everything from "Validators that are short of CPU" on in [shared-window.md](shared-window.md) |
+| `minority-faults-1000` | 3213386 | Everything from "Validators that are short of CPU" on in [shared-window.md](../decisions/shared-window.md) |
 | `reference-1000`, `recovery-1000`, `capacity-64` on 64 hosts, overload and CPU ratios | aaf0b3e or just before | No data for a dead minority; longer turns in a backlog; large transactions fill a batch |
 | `jitter-64`, `slow-links-64`, `fast-rounds-64`, `headroom-24`, `capacity-64` on 12 hosts | b87d491 | Large transactions fill a batch |
 | The first three of `capacity-4-files` | 79febbe | "Retry copies at every validator" |

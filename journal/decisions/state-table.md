@@ -3,7 +3,7 @@
 ## The problem
 
 Execution could store only balances, IDs and the registry. Returned totals, agents' totals and allowances therefore posed as accounts of an
-impossible firm, which had caused one bug ([wrong-index-value.md](wrong-index-value.md)). Payments that wait need more than that trick gives: values above 8 bytes, deletion,
+impossible firm, which had caused one bug ([wrong-index-value.md](../bugs/wrong-index-value.md)). Payments that wait need more than that trick gives: values above 8 bytes, deletion,
 and iteration in deadline or queue order, for a million rows with bounded memory. The balance runs are ordered by a hash, and never delete.
 
 ## The design

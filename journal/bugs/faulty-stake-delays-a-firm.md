@@ -1,6 +1,6 @@
 # Faulty stake delays an honest firm (open)
 
-**Found by** the data plane's simulator: the seeds of `TestSeedsOfOpenBugs`, which is expected to fail. [data-plane-simulation.md](data-plane-simulation.md) has the earlier attempts.
+**Found by** the data plane's simulator: the seeds of `TestSeedsOfOpenBugs`, which is expected to fail. [data-plane-simulation.md](../decisions/data-plane-simulation.md) has the earlier attempts.
 
 | Attack, seeds | Cause, from the timelines |
 | --- | --- |
@@ -15,9 +15,9 @@ Of 40 seeds with selective shards, 1 failed instead of 6. The four other seeds s
 about 3% of stake could make every sender add half to its bytes, by asking for repairs. And receivers whose own links are full ask in the same way, so they would get more bytes.
 A fix needs a sample of the receivers' loss that is drawn by stake, which is a new message, and a way to tell withheld shards from a full link.
 
-**Since then.** [Offers](listing.md) and [the rate's signals](one-rate.md) fixed six of ten seeds. Selective shards (203) and private delivery (50618, 51814, 80440) are near the limit, and pass or fail with small changes.
+**Since then.** [Offers](../decisions/listing.md) and [the rate's signals](../decisions/one-rate.md) fixed six of ten seeds. Selective shards (203) and private delivery (50618, 51814, 80440) are near the limit, and pass or fail with small changes.
 
 ## How often large batches cause it
 
 Of 100 fresh random scenarios from seed 731001, two failed, both under `large_batches`: 731026 and 731052. Of the first 24 seeds from 740000 with only that fault and at most 30 validators,
-7 fail at e5fbfe2, 7 with the own wait counted up to the quorum's queue, and 5 with three times that ([starved-validators.md](starved-validators.md)). The third of them adds 12 to 15 s to a firm's p99 in all three.
+7 fail at e5fbfe2, 7 with the own wait counted up to the quorum's queue, and 5 with three times that ([starved-validators.md](../decisions/starved-validators.md)). The third of them adds 12 to 15 s to a firm's p99 in all three.

@@ -10,7 +10,7 @@ One host with 32 cores; three alternating runs of each commit. No run had a viol
 | `thousand-one-host`, 45 s: p99, in s | 11.6, 44.5, 13.2 | 13.7, 11.2, 7.0 |
 | The same: host CPU, in % | 89, 89, 89 | 86, 83, 84 |
 
-In the run of 44.5 s the machine itself waited for cores. The causes of the first and third rows are not known. [one-rate.md](one-rate.md) expected up to 2 s more drain on fast links, and hints add 6% of bytes.
+In the run of 44.5 s the machine itself waited for cores. The causes of the first and third rows are not known. [one-rate.md](../decisions/one-rate.md) expected up to 2 s more drain on fast links, and hints add 6% of bytes.
 
 ## Open: the pacer finds a sudden queue late
 

@@ -31,7 +31,7 @@ No run showed a fork, a changed position or a wrong balance.
 
 - **The validators wait for a core.** One gets about 0.55 of a vCPU there, and needs 0.4 at 4,000/s.
 - **The overload became a collapse.** Validators received 6 MB/s of batches while 3.7 MB/s were certified. The largest firm's gateway was short of CPU time, and its share of the rate fell to 15 to 50 kB/s and stayed there.
-- **At 4,000/s, slow gateways make the p99.** The slowest 1% waited 1.7 s for a proposal and 1.5 s for the answer. The Go client stayed with its first validator until that lagged by a second, so see [client-delay.md](client-delay.md).
+- **At 4,000/s, slow gateways make the p99.** The slowest 1% waited 1.7 s for a proposal and 1.5 s for the answer. The Go client stayed with its first validator until that lagged by a second, so see [client-delay.md](../decisions/client-delay.md).
 
 ## The questions after that work
 
@@ -98,4 +98,4 @@ Three alternating runs of each commit.
 | `instant-wan-32`, 20 s: the same | 850, 847, 851; 0.36, 0.37, 0.35 | 862, 856, 881; 0.33, 0.31, 0.36 |
 | `instant-failure-32`, only the kill: p99 during it | 1,167, 1,139, 1,996 | 1,223, 1,947, 1,363 |
 
-The causes found in these runs, and the fixes that followed, are in [heavy-loss.md](heavy-loss.md) and [repairs-in-a-backlog.md](repairs-in-a-backlog.md). Those fixes have not run on many hosts.
+The causes found in these runs, and the fixes that followed, are in [heavy-loss.md](../decisions/heavy-loss.md) and [repairs-in-a-backlog.md](../decisions/repairs-in-a-backlog.md). Those fixes have not run on many hosts.

@@ -4,7 +4,7 @@
 restarted at no less than 5.5 MB/s. On shared links of 3.2 MB/s the senders offered 4.9 MB/s after a heal, a quarter of the shards were lost, and parity rose to cover them.
 Under relays that serve half of the validators, repairs delayed the quorum at any load, and the capacity fell below the load.
 
-**Rule.** At each maintenance the capacity is the load times a gain, which falls with the highest of three signals: loss, the wait for a worker, and the quorum delay. [The manual](../docs/data-plane.md#rate-and-window) has the values.
+**Rule.** At each maintenance the capacity is the load times a gain, which falls with the highest of three signals: loss, the wait for a worker, and the quorum delay. [The manual](../../docs/data-plane.md#rate-and-window) has the values.
 
 All figures are from the simulator with the real consensus and pacer. The first column is `-study small-uplinks`, one figure for each seed. The others are one run each: 8 validators on 1 Gbit/s after a halt of 20 s;
 8 on 100 Mbit/s at 32,000 transfers/s; and 6 at a step from 4,000 to 25,000/s.
