@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"time"
 )
 
@@ -29,24 +30,29 @@ type spawner struct {
 	requests chan func()
 	maxProcs int
 	cores    []int
-	// isPinning gives each process one of cores, instead of all.
-	isPinning bool
+	// pinnedCoreCount, if above 0, gives each process that many consecutive cores, instead of all.
+	pinnedCoreCount int
 }
 
-func newSpawner(cores coreSets, validatorCount, maxProcs int) *spawner {
-	s := &spawner{requests: make(chan func()), maxProcs: maxProcs, cores: cores.validators}
+func newSpawner(cores coreSets, validatorCount, maxProcs, pinnedCoreCount int) *spawner {
+	s := &spawner{requests: make(chan func()), maxProcs: maxProcs, cores: cores.validators, pinnedCoreCount: min(pinnedCoreCount, len(cores.validators))}
 	switch {
 	case maxProcs > 0:
+	case s.pinnedCoreCount > 0:
+		s.maxProcs = s.pinnedCoreCount
 	case validatorCount >= minPinnedPerCore*len(s.cores):
 		// Waking an idle core costs more than handling a packet. But under validators.cpu_cores, the
 		// capacity of those cores is under test, and pinning would leave one idle while another is full.
-		s.maxProcs, s.isPinning = 1, len(cores.clients) == 0
+		s.maxProcs = 1
+		if len(cores.clients) == 0 {
+			s.pinnedCoreCount = 1
+		}
 	default:
 		s.maxProcs = min(len(s.cores), max(defaultMaxProcs, len(s.cores)/validatorCount))
 	}
 	go func() {
 		runtime.LockOSThread() // never unlocked, so no other goroutine inherits the affinity
-		if perCore := validatorCount / len(s.cores); s.isPinning && perCore >= minBatchScheduledPerCore {
+		if perCore := validatorCount / len(s.cores); s.pinnedCoreCount == 1 && perCore >= minBatchScheduledPerCore {
 			setBatchScheduling(batchTimeSlice, min(time.Duration(perCore)*timerSlackPerValidator, maxTimerSlack))
 		}
 		for request := range s.requests {
@@ -62,8 +68,8 @@ func (s *spawner) selectCores(slot, coreLimit int) []int {
 	switch {
 	case coreLimit > 0 && coreLimit < len(s.cores):
 		return s.cores[:coreLimit]
-	case s.isPinning:
-		return []int{s.cores[slot%len(s.cores)]}
+	case s.pinnedCoreCount > 0:
+		return slices.Concat(s.cores, s.cores)[slot%len(s.cores):][:s.pinnedCoreCount]
 	}
 	return s.cores
 }
