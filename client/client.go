@@ -32,7 +32,7 @@ const (
 
 // Config configures a Client. Only URLs is required for reads.
 type Config struct {
-	// URLs are validators' base URLs, in order of preference.
+	// URLs are the base URLs of the firm's validators, in order of preference. A high rate is spread over several.
 	URLs []string
 	// FallbackURLs are validators of other firms. Transfers go there while no validator of URLs works. Their
 	// answers count only once Verifier has checked them. For an answer without a proof, the client asks a validator of URLs.

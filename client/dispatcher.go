@@ -45,9 +45,10 @@ type dispatcher struct {
 	head        ledgerHead
 	latency     latencyFloor
 	hedgeBudget float64
-	// candidates and spreadCount belong to selectNextValidator.
-	candidates  []*validator
-	spreadCount int
+	spread      spread
+	// requestCount rotates selectValidator, and spreadCount selectNextValidator. Both reuse candidates.
+	requestCount, spreadCount int
+	candidates                []*validator
 }
 
 // item is one transaction of a submission. Unless it is done, it is either unsent, deferred or in attempts.
@@ -94,13 +95,14 @@ func sendSignal(channel chan<- struct{}) {
 func (d *dispatcher) addSubmission(s *submission) {
 	d.client.confirmer.startRefresh()
 	// Under load the dispatcher waits for the join delay, and a call that does not end it need not wake it.
-	wasEmpty := d.queue.Len() == 0
+	wasEmpty, previousBytes := d.queue.Len() == 0, d.queuedBytes
 	for index := range s.items {
 		if added := &s.items[index]; !added.isDone() {
 			d.itemCount++
 			d.enqueueItem(added)
 		}
 	}
+	d.spread.addBytes(d.queuedBytes-previousBytes, time.Now())
 	if !d.isRunning {
 		d.isRunning = true
 		go d.run(d.timing.checkInterval)
@@ -163,22 +165,6 @@ func (d *dispatcher) run(firstCheckDelay time.Duration) {
 	}
 }
 
-// selectValidator returns the validator for the next request, or nil. It considers only the best class, so a pause never
-// sends load to a worse one. Within the class it takes the first from the preferred one on that is not paused, unless a later one has
-// a clearly lower delay, or else the one whose pause ends first.
-func (d *dispatcher) selectValidator(now time.Time) (selected *validator) {
-	bestClass, startIndex, margin := classCount, d.getPreferredIndex(), drawDelayMargin()
-	for offset := range d.validators {
-		candidate := d.validators[(startIndex+offset)%len(d.validators)]
-		switch class := d.classifyValidator(candidate, now); {
-		case candidate.isSilent(now):
-		case class < bestClass, class == bestClass && candidate.isSoonerThan(selected, margin, now):
-			selected, bestClass = candidate, class
-		}
-	}
-	return selected
-}
-
 func (d *dispatcher) getPreferredIndex() int { return int(d.client.preferred.Load()) }
 
 // sendQueuedItems returns the time at which it can send more, or the zero time if that takes an event.
@@ -199,6 +185,7 @@ func (d *dispatcher) sendQueuedItems(now time.Time) time.Time {
 		for d.queue.Len() > 0 && d.takeTurn(request) {
 		}
 		d.lastSendTime = now
+		d.requestCount++
 		request.start(now)
 	}
 	return time.Time{}

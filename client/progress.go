@@ -10,8 +10,8 @@ const (
 	checkInterval = 250 * time.Millisecond
 	// standbyInterval is the time between two probes of another validator while all requests make progress.
 	standbyInterval = time.Second
-	// maxStandbyProbes bounds the firm's own validators that are probed without having a request.
-	maxStandbyProbes = 4
+	// The client probes twice as many of the firm's own validators as it uses, and spareProbeCount more.
+	spareProbeCount = 2
 	// maxAcknowledgmentDelay is the age at which an unacknowledged request is late.
 	maxAcknowledgmentDelay = 2 * time.Second
 	// blockSpread is the time within which working validators show a block and report its outcomes.
@@ -166,7 +166,7 @@ func (d *dispatcher) checkValidators(now time.Time) {
 	d.assignHedges(now)
 	ownCount := len(d.client.endpoints)
 	for _, v := range d.validators {
-		isStandby := v.isFallback || (v.index+ownCount-d.getPreferredIndex())%ownCount < maxStandbyProbes
+		isStandby := v.isFallback || (v.index+ownCount-d.getPreferredIndex())%ownCount < 2*d.spread.getValidatorCount()+spareProbeCount
 		isDue := needsStandby || d.timing.comparesDelays && !v.isFallback || !v.isHealthy(now) || now.Sub(v.lastProbeTime) >= standbyInterval
 		if v.attempts.Len() > 0 || (isStandby && isDue) {
 			d.startProbe(v, now)

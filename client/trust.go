@@ -9,6 +9,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// maxTrustValidators bounds the validators of Config.URLs that one refresh of the trusted header asks.
+const maxTrustValidators = 4
+
 const (
 	trustRefreshInterval = 10 * time.Second
 	// trustRetryInterval follows a refresh that failed.
@@ -51,7 +54,7 @@ func scheduleRefresh(ctx context.Context, pointer weak.Pointer[Client], delay ti
 // refreshTrust reads the head of one of the firm's own validators, or else verifies that of a fallback.
 func (f *confirmer) refreshTrust(ctx context.Context) (isRefreshed bool) {
 	c := f.client
-	for range min(len(c.endpoints), maxStandbyProbes) {
+	for range min(len(c.endpoints), maxTrustValidators) {
 		if f.readOwnHead(ctx, &c.endpoints[f.ownIndex.Load()]) == nil {
 			return true
 		}

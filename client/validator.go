@@ -56,14 +56,6 @@ type validator struct {
 
 func (v *validator) isPaused(now time.Time) bool { return now.Before(v.resumeTime) }
 
-// isSoonerThan reports whether a request should go to v instead of the more preferred other.
-func (v *validator) isSoonerThan(other *validator, delayMargin time.Duration, now time.Time) bool {
-	if v.isPaused(now) || other.isPaused(now) {
-		return v.resumeTime.Before(other.resumeTime)
-	}
-	return v.hasAnsweredLately(now) && v.delay.get(now)+delayMargin < other.delay.get(now)
-}
-
 func (v *validator) hasAnsweredLately(now time.Time) bool {
 	return now.Sub(v.lastAnswerTime) <= 2*standbyInterval
 }

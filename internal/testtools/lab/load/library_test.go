@@ -47,3 +47,15 @@ func TestLibraryGetsGatewaysAndFallbacksOnOtherHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestLibraryGetsAllValidatorsOfItsFirmWithIngressFirm(t *testing.T) {
+	s := require.Value(scenario.Read("../../../../scenarios/sites-96.json"))
+	s.Faults, s.Load.Ingress = nil, scenario.IngressFirm
+	p := require.Value(plan.New(s, plan.Topology{Hosts: slices.Repeat([]string{"127.0.0.1"}, 12), BasePort: 10000}))
+	for firm, validators := range p.Layout.FirmValidators {
+		ingress, _ := NewDriver(p, p.GetHostIndex(validators[0]), Options{}, new(history.Recorder)).selectLibraryValidators(firm)
+		if slices.Sort(ingress); len(ingress) <= 2 || !slices.Equal(ingress, slices.Sorted(slices.Values(validators))) {
+			t.Errorf("firm %d gets %v, expected its validators %v", firm, ingress, validators)
+		}
+	}
+}

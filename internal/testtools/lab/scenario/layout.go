@@ -170,7 +170,11 @@ func (s *Scenario) drawGateways(layout *Layout) [][]int {
 			gateways[firm] = single
 			continue
 		}
-		for _, index := range random.Perm(len(validators))[:min(2, len(validators))] {
+		count := len(validators)
+		if s.Load.Ingress == IngressGateway {
+			count = min(2, count)
+		}
+		for _, index := range random.Perm(len(validators))[:count] {
 			gateways[firm] = append(gateways[firm], validators[index])
 		}
 	}

@@ -50,6 +50,7 @@ const (
 	AllocationProportional = "proportional"
 
 	IngressGateway = "gateway"
+	IngressFirm    = "firm"
 	IngressAny     = "any"
 	IngressSingle  = "single"
 

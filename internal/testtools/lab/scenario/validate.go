@@ -73,7 +73,7 @@ func (s *Scenario) Validate() error {
 		checkRange("load.account_count", load.AccountCount, 2*max(validators.FirmCount, 1), 50_000_000),
 		checkRange("load.account_zipf", load.AccountZipf, 0, 5),
 		checkRange("load.firm_zipf", load.FirmZipf, 0, 5),
-		checkChoice("load.ingress", load.Ingress, IngressGateway, IngressAny, IngressSingle),
+		checkChoice("load.ingress", load.Ingress, IngressGateway, IngressFirm, IngressAny, IngressSingle),
 		s.validateUpgrade(),
 		checkChoice("load.client", load.Client, ClientBasic, ClientLibrary, ClientConnector),
 		checkRange("load.client_timeout_ms", load.ClientTimeout, 10, maxMillis),
