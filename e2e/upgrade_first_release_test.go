@@ -93,7 +93,7 @@ func TestResponseComparisonFindsChanges(t *testing.T) {
 	}
 }
 
-// requireRecordedResponses checks that every validator answers as the first release did.
+// requireRecordedResponses checks that every validator answers as release 0.1 did.
 func (n *network) requireRecordedResponses() {
 	n.Helper()
 	httpClient := client.NewHTTPClient(nil)
@@ -173,7 +173,7 @@ func TestFirstReleaseNetworkRestartsAndActivatesVersion2(t *testing.T) {
 		}
 	}
 
-	t.Run("clients of the first release", func(t *testing.T) {
+	t.Run("clients of release 0.1", func(t *testing.T) {
 		if *firstReleaseDirectory == "" {
 			t.Skip("needs -first-release")
 		}

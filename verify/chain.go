@@ -209,7 +209,7 @@ type Checkpoint struct {
 	BlockHash protocol.Hash      `json:"block_hash"`
 	Header    protocol.Header    `json:"header"`
 	Snapshot  *protocol.Snapshot `json:"snapshot"`
-	// History is zero in a file of the first release.
+	// History is zero in a file of release 0.1.
 	History SnapshotHistory `json:"snapshot_history,omitzero"`
 	// Frontier covers the blocks before Header. It is zero in a file of a release without protocol version 3.
 	Frontier protocol.HistoryFrontier `json:"history_frontier,omitzero"`

@@ -42,7 +42,7 @@ func TestRetiredKeysSignNoReceiptForALaterHeightOrTime(t *testing.T) {
 	}
 	requireCause(t, checkReceipt(postdated, 4), verify.ErrInvalidTimestamp)
 
-	// A state file of the first release covers only the epoch of its head, and later ones.
+	// A state file of release 0.1 covers only the epoch of its head, and later ones.
 	trusted.History = verify.SnapshotHistory{}
 	require.NoError(t, chain.Resume(trusted))
 	requireCause(t, checkReceipt(genuine, 17), "")

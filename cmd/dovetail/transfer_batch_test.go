@@ -64,7 +64,7 @@ func TestAnotherSpellingOfTheBatchNamePaysNothing(t *testing.T) {
 	}
 }
 
-// The IDs are those that commit ec07d0b prints for the file's first row with --dry-run.
+// The IDs are those that release 0.2 prints for the file's first row with --dry-run.
 func TestBatchOfTheEarlierReleaseKeepsItsSpelling(t *testing.T) {
 	t.Parallel()
 	for name, id := range map[string]string{"Payroll-Jan": "4ee6485e-2cdc-416c-82f7-e1370dc266f7", "payroll-janSPACE": "aa257c1d-bdb4-4fb9-9356-181f9b7637b3"} {

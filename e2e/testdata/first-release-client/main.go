@@ -1,5 +1,5 @@
 // Command first-release-client pays 7 minor units from F1-5 to F0-5, and prints the payer's closing balance.
-// scripts/build-first-release compiles it against the Go client of the first release.
+// scripts/build-first-release compiles it against the Go client of release 0.1.
 //
 // Usage: first-release-client URL PAYMENT_KEY_FILE
 package main

@@ -12,7 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// The code of commit ec07d0b made these vectors, for the network 01 02 03 00 ... 00.
+// The code of release 0.2 made these vectors, for the network 01 02 03 00 ... 00.
 func TestKeysKeepTheirReleasedTransferIDs(t *testing.T) {
 	offline := new(Connector)
 	offline.ids.Network = protocol.Network{1, 2, 3}

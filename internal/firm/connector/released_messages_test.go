@@ -16,7 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// releasedMessage is a message whose first transaction the connector of ec07d0b accepts, with what its
+// releasedMessage is a message whose first transaction the connector of release 0.2 accepts, with what its
 // convertTransaction returned for the zero network.
 type releasedMessage struct {
 	Name       string               `json:"name"`

@@ -40,11 +40,11 @@ func TestEditedRowOfAnUnmarkedBatchIsFoundBehindManyPayments(t *testing.T) {
 
 func TestChangedFileIsRefusedWhileARunWithoutADeadlineMayBeAlive(t *testing.T) {
 	for name, startEarlierRun := range map[string]func(*machine, *Run){
-		"a row of commit ec07d0b": func(m *machine, run *Run) { m.send(run.file.Rows[1].Transfer) },
-		"a record of commit ec07d0b": func(m *machine, run *Run) {
+		"a row of release 0.2": func(m *machine, run *Run) { m.send(run.file.Rows[1].Transfer) },
+		"a record of release 0.2": func(m *machine, run *Run) {
 			require.NoError(m.t, run.writeRunState(runState{Digest: protocol.Hash{1}, StartTime: time.Now(), Expiry: testExpiry}))
 		},
-		"a marker of commit 6024621": func(m *machine, run *Run) {
+		"a marker of release 0.3": func(m *machine, run *Run) {
 			transfer := newMarkerTransfer(0)
 			transfer.ID = paymentcsv.DeriveMarkerID("suppliers", 0)
 			transfer.Reference = require.Value(json.Marshal(marker{NameDigest: run.hashBatchName("suppliers"), FileDigest: run.fileDigest, RowCount: 2, Expiry: testExpiry}))

@@ -103,7 +103,7 @@ func (r *Run) getInFlightDeadline(record batchRecord) (deadline time.Time, err e
 	}
 	state, last, hasRowToSend := record.state, r.getLastMarker(), slices.ContainsFunc(r.slots, r.shouldSend)
 	hasOtherOpenRecord := state != nil && !state.IsComplete && state.Digest != r.digest
-	// The marker of a run of commit 6024621 has no deadline, but can show that the run is complete.
+	// The marker of a run of release 0.3 has no deadline, but can show that the run is complete.
 	isMarkedRecord := state != nil && last != nil && !last.hasDeadline() && state.FileDigest == last.FileDigest && state.MarkerCount == len(r.markers)
 	isUnbounded := hasOtherOpenRecord && !state.HasDeadline && !isMarkedRecord
 	if last == nil {

@@ -16,7 +16,7 @@ const (
 	markersPerLookup = 32
 	// maxMarkerDays keeps a marker within protocol.MaxReferenceBytes.
 	maxMarkerDays = 400
-	// leaseMargin is the time from a marker's timestamp in which its run can sign rows with their whole expiry. Commit 6024621
+	// leaseMargin is the time from a marker's timestamp in which its run can sign rows with their whole expiry. Release 0.3
 	// computes a run's deadline with the same value.
 	leaseMargin = 5 * time.Second
 )
@@ -37,7 +37,7 @@ type marker struct {
 	Expiry          time.Duration `json:"expiry_ns"`
 	// Days is as in paymentcsv.File.
 	Days []paymentcsv.Day `json:"days,omitempty"`
-	// RunID is random. It is empty in a marker of commit 6024621, whose run can sign rows at any later time.
+	// RunID is random. It is empty in a marker of release 0.3, whose run can sign rows at any later time.
 	RunID string `json:"run,omitzero"`
 	// FollowsUnmarkedRun reports that a run without a marker may have paid rows before the first marker.
 	FollowsUnmarkedRun bool `json:"unmarked,omitzero"`

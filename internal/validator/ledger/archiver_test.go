@@ -247,7 +247,7 @@ func TestDirectoryOfStorageVersion2IsArchived(t *testing.T) {
 	f.useStore(openTestStore(t, memfs.New(), "a"))
 	require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
 	if f.floor.getHeight() < 32 || describeAnswers(t, f) != stored.description {
-		t.Fatalf("the floor is %d, expected at least 32 and the answers of commit ec07d0b", f.floor.getHeight())
+		t.Fatalf("the floor is %d, expected at least 32 and the answers of release 0.2", f.floor.getHeight())
 	}
 }
 

@@ -49,7 +49,7 @@ func (f *floor) Code(c *codec.Coder) {
 	if bounds.Code(c); c.IsDecoding() {
 		f.unchecked = f.unchecked.AddRange(bounds)
 	}
-	// The witness is part of the string, so the format is that of commit 6024621, whose location then matches no archive.
+	// The witness is part of the string, so the format is that of release 0.3, whose location then matches no archive.
 	text := fmt.Sprintf("%s#%d %s", f.location, f.witness.number, f.witness.uploadID)
 	c.String("location", &text, maxLocationBytes)
 	if end := strings.LastIndexByte(text, '#'); c.IsDecoding() && end >= 0 {

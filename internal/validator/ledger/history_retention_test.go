@@ -133,7 +133,7 @@ func TestSegmentThatNoPeerHasBlocksNeitherOthersNorArchiving(t *testing.T) {
 	})
 }
 
-// Commit 6024621 frees the rows at the sync. An index rebuild loses them too.
+// Release 0.3 frees the rows at the sync. An index rebuild loses them too.
 func TestRowsThatNoValidatorHasAreDerivedFromTheLog(t *testing.T) {
 	t.Parallel()
 	for _, lostPath := range []string{retainedPath, restartPointPath} {
@@ -271,7 +271,7 @@ func TestLostOrOutdatedFloorFileGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	h := newLongHistory(t)
 	expected := describeHistory(t, h.fixture)
-	// A directory of commit 6024621 has no file retainedPath.
+	// A directory of release 0.3 has no file retainedPath.
 	for _, lostPaths := range [][]string{{floorPath}, {floorPath, retainedPath}} {
 		f := h.openSynced(0)
 		h.completeFromPeer(t, f, expected, "after the sync")
@@ -412,7 +412,7 @@ func TestOnlySegmentThatTheStoreCannotReadIsReplaced(t *testing.T) {
 	})
 }
 
-// Commit 6024621 drops the postings below the floor, and leaves the rows if the file system cannot punch holes.
+// Release 0.3 drops the postings below the floor, and leaves the rows if the file system cannot punch holes.
 func TestRetainedBlocksWhosePostingsWereDroppedGiveNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	h := newLongHistory(t)

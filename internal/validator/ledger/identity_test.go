@@ -24,7 +24,7 @@ import (
 )
 
 // storedDirectory is the content of testdata/storage-version-1.zip, which must never be regenerated. It is the
-// data directory of a running validator of commit d6fd23a, copied between a prepare vote and its block. It has a
+// data directory of a running validator of release 0.1, copied between a prepare vote and its block. It has a
 // rejected transfer, a key rotation, a restart point at height 108 and 4 later blocks.
 type storedDirectory struct {
 	disk    *memfs.FS
@@ -131,7 +131,7 @@ func TestDirectoryOfAnotherGenesisIsNotMigrated(t *testing.T) {
 	}
 }
 
-// Commit ec07d0b wrote testdata/storage-version-2.zip, so it must never be regenerated. It has newVariedHistory, partly executed
+// Release 0.2 wrote testdata/storage-version-2.zip, so it must never be regenerated. It has newVariedHistory, partly executed
 // and partly imported from a checkpoint, and that commit's describeAnswers.
 func TestDirectoryOfStorageVersion2OpensWholeAfterAPowerLossAtEveryOperation(t *testing.T) {
 	t.Parallel()
@@ -140,7 +140,7 @@ func TestDirectoryOfStorageVersion2OpensWholeAfterAPowerLossAtEveryOperation(t *
 		var log bytes.Buffer
 		l := require.Value(openWithLimits(disk, testDirectory, stored.genesis, smallLimits, Options{Logger: slog.New(slog.NewTextHandler(&log, nil))}))
 		if describeAnswers(t, &fixture{Ledger: l}) != stored.description || strings.Contains(log.String(), "index") {
-			t.Fatalf("%s: the answers differ from those of commit ec07d0b, or the index was rebuilt; the log is %q", occasion, &log)
+			t.Fatalf("%s: the answers differ from those of release 0.2, or the index was rebuilt; the log is %q", occasion, &log)
 		}
 		require.NoError(t, l.Close())
 	}

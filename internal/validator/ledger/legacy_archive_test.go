@@ -37,7 +37,7 @@ func (r *partRecorder) Put(ctx context.Context, name string, content io.Reader, 
 	}
 }
 
-// newLegacyArchive returns the first 16 segments of f and their summary, as 78705e4 writes them. Earlier releases omit the summary's
+// newLegacyArchive returns the first 16 segments of f and their summary, as release 0.4 writes them. Earlier releases omit the summary's
 // hash. f has those blocks in its log.
 func (f *fixture) newLegacyArchive(hasSummaryHash bool) *testArchive {
 	const tagBytes = 16
@@ -131,7 +131,7 @@ func TestDamagedLegacySegmentIsRepairedUnderAnotherName(t *testing.T) {
 	}
 }
 
-// A sibling that runs 78705e4 on the other side of a fork replaces legacy objects, after a copy of each segment to forks/.
+// A sibling that runs release 0.4 on the other side of a fork replaces legacy objects, after a copy of each segment to forks/.
 func TestLegacyObjectsOfAnotherHistoryAreNeverRead(t *testing.T) {
 	t.Parallel()
 	summary, segment := history.ObjectID{Level: 1}, history.ObjectID{Number: 5}

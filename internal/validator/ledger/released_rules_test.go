@@ -12,7 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-// Commit ec07d0b wrote the file, so it must never be regenerated. Each line is a ledger that one of its tests of the
+// Release 0.2 wrote the file, so it must never be regenerated. Each line is a ledger that one of its tests of the
 // execution rules left, in protocol version 1 or 2. Commit fails unless the execution gives the stored header.
 func TestReleasedVersionsExecuteAsTheirReleaseDid(t *testing.T) {
 	file := require.Value(os.Open("testdata/rule-histories.ndjson.gz"))

@@ -11,7 +11,7 @@ import (
 )
 
 // Each index numbers its runs from 1, and a page's checksum does not name its file. So runChecksumsName has a checksum of the end of
-// each run, which tells it from a run of another index. It is not part of the restart point, which commit 6024621 would then take for damage.
+// each run, which tells it from a run of another index. It is not part of the restart point, which release 0.3 would then take for damage.
 const (
 	runChecksumsName = "run-checksums"
 	runEndBytes      = 4096

@@ -31,7 +31,7 @@ func (f *fixture) requireStateTable(expected, occasion string) {
 	require.NoError(f.T, f.newStateChecker().checkStateTable(new(statetable.Key), 0))
 }
 
-// openReleasedHistory opens testdata/storage-version-3.zip, which commit 78705e4 wrote, so it must never be regenerated. It has 38
+// openReleasedHistory opens testdata/storage-version-3.zip, which release 0.4 wrote, so it must never be regenerated. It has 38
 // blocks of protocol versions 3 and 4 with every kind of counter, a restart point at height 36, and that commit's describeAnswers.
 func openReleasedHistory(t *testing.T, stored *storedDirectory, disk *memfs.FS, occasion string) *variedHistory {
 	t.Helper()
@@ -41,7 +41,7 @@ func openReleasedHistory(t *testing.T, stored *storedDirectory, disk *memfs.FS, 
 	f := &fixture{Ledger: l, disk: disk}
 	f.Builder = ledgertest.NewBuilder(t, ledgertest.GetNetworkOfVersion(protocol.Version3), f)
 	if describeAnswers(t, f) != stored.description || strings.Contains(log.String(), "index") {
-		t.Fatalf("%s: the answers differ from those of commit 78705e4, or the index was rebuilt; the log is %q", occasion, &log)
+		t.Fatalf("%s: the answers differ from those of release 0.4, or the index was rebuilt; the log is %q", occasion, &log)
 	}
 	h := &variedHistory{fixture: f}
 	for height := uint64(1); height <= f.Head().Header.Height; height++ {

@@ -55,7 +55,7 @@ func describeStoredData(t *testing.T, l *Ledger) string {
 	return text.String()
 }
 
-// The first release wrote the archive, so it must never be regenerated. It has a data directory with 8 blocks,
+// Release 0.1 wrote the archive, so it must never be regenerated. It has a data directory with 8 blocks,
 // a restart point at height 6 and a vote record that retains a batch, and that release's describeStoredData of it.
 func TestDataDirectoryOfFirstReleaseOpensUnchanged(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/first-release.zip")
@@ -72,7 +72,7 @@ func TestDataDirectoryOfFirstReleaseOpensUnchanged(t *testing.T) {
 		l, err := Open(vfs.OS{}, filepath.Join(root, "data"), genesis, slog.New(slog.NewTextHandler(&log, nil)))
 		require.NoError(t, err)
 		t.Cleanup(func() { l.Close() })
-		// The first release wrote no change log, so only an execution of its blocks gives one.
+		// Release 0.1 wrote no change log, so only an execution of its blocks gives one.
 		if !strings.Contains(log.String(), "index rebuild finished") || strings.Contains(log.String(), "damaged") {
 			t.Errorf("the log is:\n%s\nexpected an index rebuild and no damage", &log)
 		}

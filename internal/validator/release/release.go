@@ -2,6 +2,7 @@
 package release
 
 import (
+	"fmt"
 	"runtime/debug"
 	"sync"
 
@@ -10,18 +11,29 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-var getModuleVersion = sync.OnceValue(func() string {
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
-		return info.Main.Version
+// number is that of the first heading in CHANGELOG.md.
+const number = "0.5.0"
+
+// getBuildSuffix identifies the commit, if the go command recorded one.
+var getBuildSuffix = sync.OnceValue(func() (suffix string) {
+	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
+		for _, setting := range info.Settings {
+			switch {
+			case setting.Key == "vcs.revision":
+				suffix = fmt.Sprintf("+%.12s%s", setting.Value, suffix)
+			case setting.Key == "vcs.modified" && setting.Value == "true":
+				suffix += ".modified"
+			}
+		}
 	}
-	return "unknown"
+	return suffix
 })
 
 // nameSuffix is empty in a release build.
 var nameSuffix string
 
-// GetName returns the module version that the go command derived from the tag or the commit.
-func GetName() string { return getModuleVersion() + nameSuffix }
+// GetName returns the release's number and its commit, such as 0.5.0+1e819df6a0b1.
+func GetName() string { return number + getBuildSuffix() + nameSuffix }
 
 // Announcement starts the payload of a validator's transport handshakes. It is only that validator's claim.
 type Announcement struct {

@@ -1,10 +1,23 @@
 package release
 
 import (
+	"os"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
+
+func TestNameStartsWithTheLatestNumberOfTheChangelog(t *testing.T) {
+	changelog, err := os.ReadFile("../../../CHANGELOG.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if expected := regexp.MustCompile(`(?m)^## (\S+)`).FindSubmatch(changelog)[1]; !strings.HasPrefix(GetName(), string(expected)) {
+		t.Errorf("name is %q, expected the prefix %q", GetName(), expected)
+	}
+}
 
 func TestAnnouncementOfLaterReleaseIsRead(t *testing.T) {
 	expected := GetAnnouncement()

@@ -43,7 +43,7 @@ func (f *Finder) readCandidates(ctx context.Context, stated *iso20022.Descriptio
 	response, err := f.Ledger.SearchTransfers(ctx, f.Firm, ids)
 	switch {
 	case client.GetCode(err) == client.CodeForbidden || client.GetCode(err) == client.CodeUnknownRoute:
-		return new(candidateSet) // A validator of another firm, or of commit 78705e4, takes one request for each key.
+		return new(candidateSet) // A validator of another firm, or of release 0.4, takes one request for each key.
 	case err != nil:
 		return &candidateSet{ids: ids, err: err}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // An object's name has the hash of its last block, and its key depends on its name. So no upload replaces other blocks, and an object
-// that opens belongs to that history, although its tables have no hash. Releases up to 78705e4 named an object by its ObjectID alone.
+// that opens belongs to that history, although its tables have no hash. Releases up to 0.4 named an object by its ObjectID alone.
 // Such a legacy object is read if it proves its history, and is never written.
 
 func formatNamePrefix(id ObjectID) string { return id.String() + "-" }
@@ -65,7 +65,7 @@ func (h *History) openByHash(ctx context.Context, id ObjectID, lastHash protocol
 		return nil, err
 	}
 	if id.Level == 0 && (errors.Is(legacyErr, archive.ErrDamaged) || legacyErr == nil && legacy.historyErr != nil) {
-		// 78705e4 copies a segment to this name before it replaces it with that of another history.
+		// Release 0.4 copies a segment to this name before it replaces it with that of another history.
 		displaced, err := h.openLegacyObject(ctx, id, fmt.Sprintf("forks/%010d-%x", id.Number, lastHash[:]), lastHash)
 		if !archive.NeedsReplacement(err) {
 			return displaced, err
