@@ -127,8 +127,12 @@ func (c *Client) GetPendingFeed(ctx context.Context, feed FeedQuery) (*PendingFe
 
 // FollowPendingFeed is FollowFeed for GetPendingFeed.
 func (c *Client) FollowPendingFeed(ctx context.Context, feed FeedQuery, onPage func(*PendingFeedPage) error) error {
+	return c.followEntryFeed(ctx, feed, c.GetPendingFeed, onPage)
+}
+
+func (c *Client) followEntryFeed(ctx context.Context, feed FeedQuery, getPage func(context.Context, FeedQuery) (*PendingFeedPage, error), onPage func(*PendingFeedPage) error) error {
 	return c.followPages(feed, func(feed FeedQuery) (Checkpoint, int, error) {
-		page, err := c.GetPendingFeed(ctx, feed)
+		page, err := getPage(ctx, feed)
 		if err != nil {
 			return Checkpoint{}, 0, err
 		}

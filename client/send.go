@@ -15,7 +15,7 @@ import (
 var errZeroID = errors.New("the ID is zero; store an ID from NewTransferID before sending")
 
 // Send signs one transfer, submits it and waits for its outcome. The error is nil only if the transfer
-// settled, or was reserved, voided, queued or cancelled. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
+// settled, or was reserved, voided, queued, cancelled or delivered. It wraps ErrOutcomeUnknown if ctx ended after a validator may have accepted the transfer;
 // after any other error, this call moved no money.
 // Sending an ID again returns its first result. A settlement agent sends protocol.NewFunding and NewDefunding.
 // Concurrent calls share a signature, and no call's refusal or cancellation changes the outcome of another.

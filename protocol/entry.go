@@ -59,6 +59,7 @@ const (
 	ResultQueued
 	ResultCancelled
 	ResultUnknownQueuedPayment
+	ResultDelivered
 )
 
 var resultNames = []string{
@@ -69,12 +70,12 @@ var resultNames = []string{
 	"last_administration_key", "limit_exceeded", "invalid_action", "account_not_empty",
 	"unknown_original", "return_exceeds_original", "group_rejected", "agent_limit_exceeded",
 	"reserved", "voided", "timed_out", "unknown_reservation", "deadline_passed", "deadline_too_late", "amount_mismatch", "wrong_preimage",
-	"queued", "cancelled", "unknown_queued_payment",
+	"queued", "cancelled", "unknown_queued_payment", "delivered",
 }
 
 // IsRejection reports whether an entry with this result has changed nothing, except that it has used its ID and an allowance.
 func (r Result) IsRejection() bool {
-	return r != ResultSettled && !r.IsPending() && r != ResultVoided && r != ResultTimedOut && r != ResultCancelled
+	return r != ResultSettled && !r.IsPending() && r != ResultVoided && r != ResultTimedOut && r != ResultCancelled && r != ResultDelivered
 }
 
 // IsPending reports whether an entry with this result has started a pending transfer, which exactly one later entry ends.

@@ -35,6 +35,8 @@ type Rules struct {
 	// AllowsReservations is AllowsExtendedTransfers for reservations, posts and voids, and lets the ledger write releases. It needs
 	// CommitsStateTable.
 	AllowsReservations bool
+	// AllowsMessages is AllowsExtendedTransfers for messages.
+	AllowsMessages bool
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
 	// skipped, like a transaction with an unknown key, and their batch stays valid.
 	AllowsExtendedTransfers bool
@@ -142,6 +144,7 @@ var rulesByVersion = []Rules{
 		AllowsFallbackSeed:            true,
 		CommitsCheckpoints:            true,
 		AllowsReservations:            true,
+		AllowsMessages:                true,
 		AllowsExtendedTransfers:       true,
 		FallbackSeedCoversAccumulator: true,
 		CommitsState:                  true,

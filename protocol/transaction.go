@@ -57,7 +57,7 @@ func (t *Transfer) Code(c *codec.Coder) {
 // Validate checks the rules that need no ledger state.
 func (t *Transfer) Validate() error {
 	switch {
-	case t.Amount <= 0:
+	case t.Amount <= 0 && t.Kind != TransferMessage:
 		return fmt.Errorf("%w, got %d", ErrInvalidAmount, t.Amount)
 	case !t.Currency.IsValid():
 		return fmt.Errorf("%w, got %q", ErrInvalidCurrency, t.Currency.String())

@@ -29,10 +29,11 @@ const (
 	TransferCancellation              // the firm of Debit removes QueuedPayment, which has Amount, from its queue
 	TransferSettlement                // the ledger itself settles the queued payment with ID. No transaction has this kind
 	TransferDiscard                   // the ledger itself removes the queued payment with ID. No transaction has this kind
+	TransferMessage                   // delivers Reference from the firm of Debit to the firm of Credit, and moves no money
 )
 
 var transferKindNames = []string{
-	"return", "leg", "funding", "defunding", "reservation", "post", "void", "release", "queueable", "cancellation", "settlement", "discard",
+	"return", "leg", "funding", "defunding", "reservation", "post", "void", "release", "queueable", "cancellation", "settlement", "discard", "message",
 }
 
 func (k TransferKind) String() string {
@@ -80,7 +81,7 @@ func (t *ExtendedTransfer) Code(c *codec.Coder) {
 		if link.Code(c); c.IsDecoding() {
 			t.Group = link
 		}
-	case TransferFunding, TransferDefunding:
+	case TransferFunding, TransferDefunding, TransferMessage:
 	case TransferReservation, TransferPost, TransferVoid, TransferRelease, TransferQueueable, TransferCancellation, TransferSettlement, TransferDiscard:
 		t.codePendingFields(c)
 	default:
@@ -101,6 +102,8 @@ func (t *Transfer) validateKind() error {
 		return fmt.Errorf("funding debits %s, expected %s", t.Debit, ExternalAccount)
 	case t.Kind == TransferDefunding && t.Credit != ExternalAccount:
 		return fmt.Errorf("defunding credits %s, expected %s", t.Credit, ExternalAccount)
+	case t.Kind == TransferMessage:
+		return cmp.Or(t.validateMessageFields(), t.validateReservationFields())
 	}
 	return t.validateReservationFields()
 }
@@ -180,5 +183,5 @@ func (t *Transaction) IsSupportedBy(rules *Rules) bool {
 	if kind == TransferReturn {
 		needsReservations = slices.ContainsFunc(t.Attachments.Originals, func(original OriginalProof) bool { return original.Transfer.Kind.NeedsReservations() })
 	}
-	return kind == TransferPlain || rules.AllowsExtendedTransfers && (rules.AllowsReservations || !needsReservations)
+	return kind == TransferPlain || rules.AllowsExtendedTransfers && (rules.AllowsReservations || !needsReservations) && (rules.AllowsMessages || kind != TransferMessage)
 }

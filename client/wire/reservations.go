@@ -40,7 +40,7 @@ type QueuePage struct {
 }
 
 // PendingFeedPage is the response of GET /v1/firms/{firm}/pending-feed: the entries that started or ended a pending transfer from the firm or a
-// reservation to it, in position order.
+// reservation to it, in position order. GET /v1/firms/{firm}/messages has the same response.
 type PendingFeedPage struct {
 	Checkpoint
 	Transfers []TransferRecord `json:"transfers"`

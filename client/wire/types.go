@@ -65,6 +65,8 @@ const (
 	StatusQueued TransferStatus = "queued"
 	// StatusCancelled is that of the payer's cancellation, and of the ledger's discard of a payment whose key is revoked.
 	StatusCancelled TransferStatus = "cancelled"
+	// StatusDelivered is final: the message is in the feeds of its sender and its recipient.
+	StatusDelivered TransferStatus = "delivered"
 	// StatusRejected is final: the transfer has a certified position, and Result says why it had no effect.
 	StatusRejected TransferStatus = "rejected"
 	// StatusExpired means that the signed transaction will never give the transfer a position.
@@ -125,7 +127,7 @@ func GetResultStatus(result protocol.Result) TransferStatus {
 
 // HasEffect reports whether a transfer with this status has a position and was not rejected.
 func (s TransferStatus) HasEffect() bool {
-	return s == StatusSettled || s.HasEnding() || s == StatusVoided || s == StatusTimedOut || s == StatusCancelled
+	return s == StatusSettled || s.HasEnding() || s == StatusVoided || s == StatusTimedOut || s == StatusCancelled || s == StatusDelivered
 }
 
 // HasEnding reports whether a transfer with this status has started a pending transfer, which exactly one later entry ends.

@@ -189,13 +189,13 @@ export class Client {
    * Yields the reservations from and to `firm`, its queued payments and their endings, in ledger order, until `signal` aborts.
    * `cursor` is '0', or the `next` of the last page whose effect was stored. A page can be empty.
    */
-  async *followPendingFeed(firm: number, cursor: string, signal: AbortSignal): AsyncGenerator<PendingFeedPage> {
-    for (;;) {
-      const page = pendingFeedPageParser.parse(await this.#getJson(`${formatFirmPath(firm)}/pending-feed`, { cursor, wait_ms: WAIT_MS }, signal), 'response');
-      this.#observeHeight(page.height);
-      cursor = page.next;
-      yield page;
-    }
+  followPendingFeed(firm: number, cursor: string, signal: AbortSignal): AsyncGenerator<PendingFeedPage> {
+    return this.#followEntries(`${formatFirmPath(firm)}/pending-feed`, cursor, signal);
+  }
+
+  /** As followPendingFeed, for the delivered messages from and to `firm`. */
+  followMessages(firm: number, cursor: string, signal: AbortSignal): AsyncGenerator<PendingFeedPage> {
+    return this.#followEntries(`${formatFirmPath(firm)}/messages`, cursor, signal);
   }
 
   /** Yields the unverified records from `firstHeight` to `lastHeight`, for verifyChain. It waits for blocks above the head. */
@@ -228,6 +228,15 @@ export class Client {
     const proven = provenEntryParser.parse(await this.#getJson(`${entryPath}/proof`, {}, signal), 'response');
     this.#observeHeight(proven.header.height);
     return proven;
+  }
+
+  async *#followEntries(path: string, cursor: string, signal: AbortSignal): AsyncGenerator<PendingFeedPage> {
+    for (;;) {
+      const page = pendingFeedPageParser.parse(await this.#getJson(path, { cursor, wait_ms: WAIT_MS }, signal), 'response');
+      this.#observeHeight(page.height);
+      cursor = page.next;
+      yield page;
+    }
   }
 
   async *#listOpenTransfers(path: string, query: Query, signal: AbortSignal): AsyncGenerator<OpenTransfer> {

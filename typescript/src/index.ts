@@ -1,6 +1,7 @@
 export { createGenesisHead, verifyChain, verifyRecord, type ChainHead } from './chain.js';
 export { ApiError, Client, UnknownOutcomeError } from './client.js';
 export { VerificationError, type FailureCode } from './errors.js';
+export { signMessages, type Message } from './messages.js';
 export { computeEpoch, parseGenesis, type Network, type ValidatorSet } from './network.js';
 export {
   signCancellations, signQueueableTransfers, signReservationAnswers, signReservations, verifyEndingReceipt,

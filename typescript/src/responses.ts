@@ -2,7 +2,7 @@
 import { amount, boolean, currency, defineArray, defineDefault, defineEnum, defineOpenObject, defineOptional, defineString, hash, id, time, u16, u64, type Parsed } from './codec.js';
 import { positionParser, recordParser, resultCodec, snapshotCodec, transferCodec } from './structures.js';
 
-const CERTIFIED_STATUSES = ['settled', 'rejected', 'reserved', 'voided', 'queued', 'cancelled'] as const;
+const CERTIFIED_STATUSES = ['settled', 'rejected', 'reserved', 'voided', 'queued', 'cancelled', 'delivered'] as const;
 
 const optionalText = defineOptional(defineString(65_535));
 const outcomeParser = defineOpenObject({

@@ -58,7 +58,7 @@ export const EXTERNAL_ACCOUNT = 'F65535-0';
 const KIND_FIELDS = {
   return: ['return_of'], leg: ['group'], funding: [], defunding: [],
   reservation: ['reserve_until_ms', 'hash_lock'], post: ['reservation', 'preimage'], void: ['reservation'], release: [],
-  queueable: ['queue_until_ms', 'priority'], cancellation: ['queued_payment'], settlement: [], discard: [],
+  queueable: ['queue_until_ms', 'priority'], cancellation: ['queued_payment'], settlement: [], discard: [], message: [],
 } as const;
 const kindCodec = defineEnum(Object.keys(KIND_FIELDS) as (keyof typeof KIND_FIELDS)[]);
 const deadline = defineInteger(8, 1, Number.MAX_SAFE_INTEGER);
@@ -113,7 +113,7 @@ export const resultCodec = defineEnum([
   'invalid_possession_proof', 'beacon_bound_violated', 'last_administration_key', 'limit_exceeded', 'invalid_action',
   'account_not_empty', 'unknown_original', 'return_exceeds_original', 'group_rejected', 'agent_limit_exceeded',
   'reserved', 'voided', 'timed_out', 'unknown_reservation', 'deadline_passed', 'deadline_too_late', 'amount_mismatch', 'wrong_preimage',
-  'queued', 'cancelled', 'unknown_queued_payment',
+  'queued', 'cancelled', 'unknown_queued_payment', 'delivered',
 ]);
 
 const version1HeaderFields = {

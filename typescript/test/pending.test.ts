@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import { u16, u32, u64 } from '../src/codec.js';
 import { computeDigest } from '../src/digest.js';
-import { signCancellations, signQueueableTransfers, signReservationAnswers, signReservations, verifyEndingReceipt, verifyReceipt, type Transfer } from '../src/index.js';
+import { signCancellations, signMessages, signQueueableTransfers, signReservationAnswers, signReservations, verifyEndingReceipt, verifyReceipt, type Transfer } from '../src/index.js';
 import { transferCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
 import { getElement, mutateCopy, network, vectors, type TransactionVector } from './fixtures.js';
@@ -18,6 +18,7 @@ function signVector(vector: TransactionVector, transfer: Transfer): Uint8Array {
   if (kind === 'queueable') return signQueueableTransfers(...context, [{ ...transfer, queue_until_ms: transfer.queue_until_ms ?? 0 }]);
   if (kind === 'post') return signReservationAnswers(...context, [{ id, kind, reservation: original, preimage, amount: amount === original.amount ? undefined : amount }]);
   if (kind === 'void') return signReservationAnswers(...context, [{ id, kind, reservation: original }]);
+  if (kind === 'message') return signMessages(...context, [{ id, recipient: Number.parseInt(transfer.credit_account.slice(1)), content: transfer.reference }]);
   return signCancellations(...context, [{ id, payment: original }]);
 }
 

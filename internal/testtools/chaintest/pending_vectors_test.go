@@ -36,6 +36,7 @@ func buildPendingVectors(ledger *Ledger) []section {
 		{"cancellation", protocol.NewCancellation(protocol.TransferID{15: 4}, &queueable), protocol.ResultCancelled},
 		{"settlement", newEnding(protocol.TransferSettlement), protocol.ResultSettled},
 		{"discard", newEnding(protocol.TransferDiscard), protocol.ResultCancelled},
+		{"message", protocol.NewMessage(protocol.TransferID{15: 5}, payment.Debit.Firm(), payment.Credit.Firm(), []byte("content")), protocol.ResultDelivered},
 	} {
 		entry := protocol.EntryProof{
 			Firm: step.transfer.GetOwner(), Transfer: step.transfer, Result: step.result, Position: protocol.Position{Height: pendingVectorHeight}, Path: []protocol.Hash{},
@@ -68,6 +69,9 @@ func buildPendingReceiptCases(ledger *Ledger, name string, entry protocol.EntryP
 	case "queueable":
 		altered.Entry.Result = protocol.ResultSettled
 		return append(cases, ReceiptCase{Name: "queued_shown_as_settled", Receipt: &altered, Cause: verify.ErrInvalidEntryProof})
+	case "message":
+		altered.Entry.Transfer.Amount = 1
+		return append(cases, ReceiptCase{Name: "message_with_amount", Receipt: &altered, Cause: verify.ErrInvalidEntryProof})
 	case "settlement":
 		altered.Entry.Transfer.Priority = protocol.PriorityUrgent
 		return append(cases, ReceiptCase{Name: "settlement_with_priority", Receipt: &altered, Cause: verify.ErrInvalidEntryProof})

@@ -76,7 +76,12 @@ func (s *Server) getEndingProof(c *call) error { return c.writeProof(s.proveEndi
 
 func (s *Server) getEndingReceipt(c *call) error { return s.writeReceipt(c, s.proveEnding) }
 
-func (s *Server) getPendingFeed(c *call) error {
+func (s *Server) getPendingFeed(c *call) error { return s.writeEntryFeed(c, s.ledger.ReadPendingFeed) }
+
+func (s *Server) getMessages(c *call) error { return s.writeEntryFeed(c, s.ledger.ReadMessageFeed) }
+
+// writeEntryFeed answers with a page of readFeed, and waits for up to wait_ms while that is empty.
+func (s *Server) writeEntryFeed(c *call, readFeed func(firm protocol.FirmID, start ledger.Cursor, limit int) (*ledger.EntryPage, error)) error {
 	firm, limit, wait, start := c.getFirm(), int(c.getLimit(wire.MaxPageLength)), c.getWait(), c.getListStart()
 	if err := s.checkFirm(c, firm); err != nil {
 		return err
@@ -85,7 +90,7 @@ func (s *Server) getPendingFeed(c *call) error {
 		ctx, cancel := context.WithTimeout(c.request.Context(), wait)
 		defer cancel()
 		for {
-			page, err := s.ledger.ReadPendingFeed(firm, cursor, limit)
+			page, err := readFeed(firm, cursor, limit)
 			if err != nil || len(page.Entries) > 0 || page.HasMore || ctx.Err() != nil {
 				return page, err
 			}

@@ -71,6 +71,7 @@ func listRoutes() []route {
 		{get, "/v1/firms/{firm}/reservations", members, gateAlways, []string{"direction", "cursor", "limit"}, (*Server).listReservations},
 		{get, "/v1/firms/{firm}/queue", members, gateAlways, []string{"cursor", "limit"}, (*Server).listQueue},
 		{get, "/v1/firms/{firm}/pending-feed", members, gateAlways, []string{"cursor", "from_height", "limit", "wait_ms"}, (*Server).getPendingFeed},
+		{get, "/v1/firms/{firm}/messages", members, gateAlways, []string{"cursor", "from_height", "limit", "wait_ms"}, (*Server).getMessages},
 		{get, "/v1/firms/{firm}/report", members, gateAlways, []string{"from_height", "to_height", "from_time", "to_time"}, (*Server).getReport},
 		{get, "/v1/governance/history", members, gateAlways, []string{"cursor", "from_height", "limit"}, (*Server).listProposals},
 		{get, "/v1/blocks/{height}/entries/{index}", members, gateOnAbsence, nil, (*Server).getEntry},

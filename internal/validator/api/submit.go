@@ -443,8 +443,8 @@ func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, 
 // checkAccounts leaves accounts that the caller may not read to execution: a refusal leaves no trace,
 // and would let a firm enumerate another firm's accounts unseen.
 func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *wire.Problem {
-	if transfer.Kind == protocol.TransferVoid || transfer.Kind == protocol.TransferCancellation {
-		return nil // Its accounts may be closed.
+	if transfer.Kind == protocol.TransferVoid || transfer.Kind == protocol.TransferCancellation || transfer.Kind == protocol.TransferMessage {
+		return nil // It needs no open account.
 	}
 	for _, side := range []struct {
 		account     protocol.AccountID

@@ -62,7 +62,7 @@ func (l *Ledger) checkFirstPosting(heights HeightRange, postingRuns []sortedruns
 // mayHavePosting also holds for a settled operation whose content is unreadable, because only that tells a proposal from the others.
 func (l *Ledger) mayHavePosting(row *execution.EntryRow) bool {
 	if row.Kind != execution.KindOperation || row.Result != protocol.ResultSettled {
-		return row.HasMovement(execution.SideDebit) || row.HasMovement(execution.SideCredit) || row.IsRejectedTransfer() || row.IsPendingEvent()
+		return row.HasMovement(execution.SideDebit) || row.HasMovement(execution.SideCredit) || row.IsRejectedTransfer() || row.IsPendingEvent() || row.Kind == execution.KindMessage
 	}
 	var operation protocol.Operation
 	return l.blocks.ReadContent(row, &operation) != nil || operation.Kind == protocol.OperationGovernance

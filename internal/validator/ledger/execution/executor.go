@@ -261,6 +261,9 @@ func (x *blockRun) executeOtherEntry(batchIndex uint16, entryIndex int, states [
 		x.finishEntry(entry, rowIndex, KindOperation, x.executeOperation(entry.Transaction))
 	case transfer.Kind == protocol.TransferReturn:
 		x.finishEntry(entry, rowIndex, kindExtendedTransfer, x.executeReturn(entry, stored, &x.Rows[rowIndex]))
+	case transfer.Kind == protocol.TransferMessage:
+		kind, result := x.executeMessage(transfer, &x.Rows[rowIndex])
+		x.finishEntry(entry, rowIndex, kind, result)
 	default:
 		x.finishEntry(entry, rowIndex, kindAgentTransfer, x.executeAgentTransfer(entry, stored, x.Rows[rowIndex]))
 	}

@@ -69,6 +69,8 @@ func getAcceptedResult(kind protocol.TransferKind) protocol.Result {
 		return protocol.ResultVoided
 	case protocol.TransferCancellation:
 		return protocol.ResultCancelled
+	case protocol.TransferMessage:
+		return protocol.ResultDelivered
 	default:
 		return protocol.ResultSettled
 	}

@@ -25,7 +25,7 @@ const (
 	kindFunding
 	// The rows of the keys that a settled operation retired also follow its own.
 	kindRetiredKey
-	kindExtendedTransfer // a return, a leg, a queueable transfer that settled at once, or a rejected step of a pending transfer
+	kindExtendedTransfer // a return, a leg, a queueable transfer that settled at once, or a rejected message or step of a pending transfer
 	// A settled transfer of a settlement agent is followed by a row of kindDefunding or kindFunding with its content.
 	kindAgentTransfer
 	// A reservation, post or void has its own kind only if it was not rejected.
@@ -38,6 +38,7 @@ const (
 	kindQueueEnding // a settlement or discard, which is like a release
 	// KindSettlementMovement follows the row of a settlement, shares its position, and has its ID, firms and balances.
 	KindSettlementMovement
+	KindMessage // a delivered message, whose firms are its sender and its recipient
 )
 
 // ContentRange locates the encoding of a transfer or operation, so that it is read without its batch.
@@ -81,9 +82,9 @@ func (r *EntryRow) IsEntry() bool {
 	return r.IsPayment() || r.Kind == KindOperation || r.Kind == kindAgentTransfer || r.IsLedgerEnding()
 }
 
-// IsPayment reports whether the row is of a signed transfer between two accounts.
+// IsPayment reports whether the row is of a signed transfer between two accounts, or of a message.
 func (r *EntryRow) IsPayment() bool {
-	return r.Kind == KindTransfer || r.Kind == kindExtendedTransfer || r.Kind == KindReservation || r.Kind == kindAnswer || r.Kind == kindQueueStep
+	return r.Kind == KindTransfer || r.Kind == kindExtendedTransfer || r.Kind == KindReservation || r.Kind == kindAnswer || r.Kind == kindQueueStep || r.Kind == KindMessage
 }
 
 // HasMovement reports whether the row changed the balance of its account on side.
@@ -150,7 +151,7 @@ func (r *Row) CodePortable(c *codec.Coder) {
 	if r.Kind == KindOperation {
 		c.Bool(&r.IsProposal)
 	}
-	if r.IsPendingEvent() {
+	if r.IsPendingEvent() || r.Kind == KindMessage {
 		codec.Uint16(c, &r.Firms[SideCredit])
 	}
 	if r.IsLedgerEnding() || r.Kind == KindEnding {

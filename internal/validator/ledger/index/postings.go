@@ -18,6 +18,7 @@ const (
 	// ProposalList is the key of the settled governance operations.
 	ProposalList protocol.AccountID = (math.MaxUint16 - 2) << 48
 	pendingFirm                     = math.MaxUint16 - 3
+	messageFirm                     = math.MaxUint16 - 4
 	// FeedChunkRows is the granularity of feeds. A firm has one posting, of its last movement, for each chunk of a block
 	// in which it has any. That costs a small fraction of a posting for each transfer.
 	FeedChunkRows = 512
@@ -36,6 +37,11 @@ func GetRejectionList(firm protocol.FirmID) protocol.AccountID {
 // GetPendingList returns the key of the entries that started or ended a pending transfer from firm, or a reservation to it.
 func GetPendingList(firm protocol.FirmID) protocol.AccountID {
 	return protocol.NewAccountID(pendingFirm, uint64(firm))
+}
+
+// GetMessageList returns the key of the delivered messages from or to firm.
+func GetMessageList(firm protocol.FirmID) protocol.AccountID {
+	return protocol.NewAccountID(messageFirm, uint64(firm))
 }
 
 // Postings are those of one block, each kind in cursor order.
@@ -60,6 +66,8 @@ func BuildPostings(rows []execution.Row, firstRow uint64) Postings {
 			cursor := uint64(NewCursor(rowNumber, side))
 			if side == execution.SideDebit && row.IsPendingEvent() || firm != row.Firms[execution.SideDebit] && row.IsReservationEvent() {
 				postings.Accounts = append(postings.Accounts, sortedruns.Record{Key: uint64(GetPendingList(firm)), Value: cursor})
+			} else if row.Kind == execution.KindMessage {
+				postings.Accounts = append(postings.Accounts, sortedruns.Record{Key: uint64(GetMessageList(firm)), Value: cursor})
 			}
 			if !row.HasMovement(side) {
 				continue

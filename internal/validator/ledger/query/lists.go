@@ -39,6 +39,22 @@ func (q *Reader) ListProposals(start Cursor, limit int) (*EntryPage, error) {
 	})
 }
 
+// ReadMessageFeed returns up to limit delivered messages from or to firm whose cursor is at least start.
+func (q *Reader) ReadMessageFeed(firm protocol.FirmID, start Cursor, limit int) (*EntryPage, error) {
+	return q.readIndexedList(index.GetMessageList(firm), start, limit)
+}
+
+// readIndexedList is readList for a list of entries that no block before findIndexedStart has.
+func (q *Reader) readIndexedList(list protocol.AccountID, start Cursor, limit int) (*EntryPage, error) {
+	return readHistory(q, func(r *historyReader) (*EntryPage, error) {
+		indexedStart, err := r.findIndexedStart()
+		if err != nil {
+			return nil, err
+		}
+		return r.readList(list, max(start, indexedStart), min(max(limit, 1), MaxPageMovements), nil)
+	})
+}
+
 // findIndexedStart returns the cursor from which every index has the postings of lists. The first release wrote none,
 // and it cannot have executed a block whose version has extended transfers.
 func (r *historyReader) findIndexedStart() (Cursor, error) {

@@ -51,14 +51,7 @@ func (q *Reader) GetEndingProof(key protocol.TransferKey) (*protocol.EntryProof,
 
 // ReadPendingFeed returns up to limit entries that started or ended a pending transfer from firm or a reservation to it, and whose cursor is at least start.
 func (q *Reader) ReadPendingFeed(firm protocol.FirmID, start Cursor, limit int) (*EntryPage, error) {
-	return readHistory(q, func(r *historyReader) (*EntryPage, error) {
-		// No block without the postings of lists has a pending transfer.
-		indexedStart, err := r.findIndexedStart()
-		if err != nil {
-			return nil, err
-		}
-		return r.readList(index.GetPendingList(firm), max(start, indexedStart), min(max(limit, 1), MaxPageMovements), nil)
-	})
+	return q.readIndexedList(index.GetPendingList(firm), start, limit)
 }
 
 // PendingPage is a part of a firm's open pending transfers at Head.
