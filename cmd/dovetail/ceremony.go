@@ -22,7 +22,7 @@ type firmDirectoryFlags struct {
 
 func (f *firmDirectoryFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.directory, "firm-dir", "", "the firm's private `directory`, from 'dovetail keys init'")
-	command.Flags().StringVar(&f.administrationKeyFile, "key", "", "`file` with the firm's administration key (default: administration.pem in --firm-dir)")
+	command.Flags().StringVar(&f.administrationKeyFile, "key", "", "`file` or pkcs11: URI of the firm's administration key (default: administration.pem in --firm-dir)")
 	cli.RequireFlags(command, "firm-dir")
 }
 

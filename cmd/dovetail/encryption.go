@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/firm/remittance"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -34,8 +33,8 @@ func (f *encryptionFlags) readKeyring(connection *cli.Connection, network protoc
 		}
 	} else if connection.DevnetDirectory != "" {
 		directory = keys.GetEncryptionDirectory(devnet.GetFirmDirectory(connection.DevnetDirectory, firm))
-	} else if keyFile := cmp.Or(connection.KeyFile, connection.AccessKeyFile); keyFile != "" {
-		directory = keys.GetEncryptionDirectory(filepath.Dir(keyFile))
+	} else if firmDirectory := signers.FindDirectory(connection.KeyFile, connection.AccessKeyFile); firmDirectory != "" {
+		directory = keys.GetEncryptionDirectory(firmDirectory)
 	}
 	return remittance.ReadKeyring(network, directory), nil
 }

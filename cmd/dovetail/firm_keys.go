@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 
@@ -12,25 +11,26 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/governance"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
-// keyFlag accepts a public key, so that the private key can stay in an HSM, or a key file.
+// keyFlag accepts a public key, a key file or a PKCS #11 URI.
 type keyFlag struct {
-	public protocol.PublicKey
-	secret ed25519.PrivateKey // nil without a key file
+	public   protocol.PublicKey
+	location string // empty for a public key
 }
 
 func (f *keyFlag) UnmarshalText(text []byte) (err error) {
 	if f.public.UnmarshalText(text) == nil {
 		return nil
 	}
-	if f.secret, err = keys.ReadSigner(string(text)); err != nil {
-		return fmt.Errorf("expected 64 hexadecimal digits or a key file: %w", err)
+	f.location = string(text)
+	if f.public, err = signers.ReadPublicKey(f.location); err != nil {
+		return fmt.Errorf("expected 64 hexadecimal digits, a key file or a pkcs11: URI: %w", err)
 	}
-	f.public = keys.GetPublicKey(f.secret)
 	return nil
 }
 
@@ -67,8 +67,14 @@ func (c *keyChange) buildAddition(command *cobra.Command, flags *operationFlags)
 	}
 	digest := genesis.Hash().DigestKeyPossession(protocol.FirmID(flags.firm), action.Key)
 	action.Type, action.KeyProof = protocol.ActionAddProvenKey, c.proof
-	if c.added.secret != nil {
-		action.KeyProof = signature.Sign(c.added.secret, digest)
+	if c.added.location != "" {
+		signer, err := signers.Open(c.added.location)
+		if err == nil {
+			action.KeyProof, err = protocol.SignDigest(signer, digest)
+		}
+		if err != nil {
+			return action, fmt.Errorf("--new: %w", err)
+		}
 	}
 	if !signature.Verify(c.added.public, digest, action.KeyProof) {
 		return action, fmt.Errorf("--proof is missing or invalid; expected the new key's Ed25519 signature on the 32 bytes %s, in hexadecimal", digest)
@@ -81,7 +87,7 @@ func newKeyChangeCommand(command *cobra.Command, change keyChange) *cobra.Comman
 	cli.RequireFlags(command, "role")
 	for name, value := range map[string]*keyFlag{"new": change.added, "old": change.revoked} {
 		if value != nil {
-			addTextFlag(command, name, value, "the "+name+" `key`: a public key in hexadecimal, or a key file")
+			addTextFlag(command, name, value, "the "+name+" `key`: a public key in hexadecimal, a key file or a pkcs11: URI")
 			cli.RequireFlags(command, name)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/firm/launch"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -72,11 +73,11 @@ func newGenesisMemberCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			for _, role := range keys.Roles {
-				key, err := keys.ReadSigner(firm.getKeyPath(role))
+				public, err := signers.ReadPublicKey(firm.getKeyPath(role))
 				if err != nil {
 					return err
 				}
-				member.Keys = append(member.Keys, protocol.FirmKey{Role: role, PublicKey: keys.GetPublicKey(key)})
+				member.Keys = append(member.Keys, protocol.FirmKey{Role: role, PublicKey: public})
 			}
 			if member.Validators, err = buildMemberValidators(firm.directory, member.NetworkName, validators); err != nil {
 				return err
@@ -84,7 +85,7 @@ func newGenesisMemberCommand() *cobra.Command {
 			if member.Accounts, err = parseMemberAccounts(accounts, &currencies); err != nil {
 				return err
 			}
-			signer, err := keys.ReadSigner(firm.getKeyPath(protocol.RoleAdministration))
+			signer, err := signers.Open(firm.getKeyPath(protocol.RoleAdministration))
 			if err != nil {
 				return err
 			}

@@ -1,11 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/governance"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -179,7 +180,7 @@ func newSignProposalCommand() *cobra.Command {
 				return err
 			}
 			if firmDirectory == "" {
-				firmDirectory = filepath.Dir(connection.GetKeyPath(protocol.FirmID(firm), protocol.RoleAdministration))
+				firmDirectory = cmp.Or(signers.FindDirectory(connection.GetKeyPath(protocol.FirmID(firm), protocol.RoleAdministration)), ".")
 			}
 			if err := file.CheckBeaconShares(protocol.FirmID(firm), firmDirectory); err != nil {
 				return err

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/pem"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -62,12 +62,9 @@ func printKeyReports(command *cobra.Command, reports ...keyReport) error {
 }
 
 func describeKeys(path string, isCreated bool) (keyReport, error) {
-	report := keyReport{Path: path, IsCreated: isCreated}
+	report := keyReport{Path: signers.RedactPIN(path), IsCreated: isCreated}
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		key, err := keys.ReadSigner(path)
-		if err == nil {
-			report.PublicKey = keys.GetPublicKey(key)
-		}
+		report.PublicKey, err = signers.ReadPublicKey(path)
 		return report, err
 	}
 	directory, err := keys.LoadDirectory(path)
@@ -79,14 +76,6 @@ func describeKeys(path string, isCreated bool) (keyReport, error) {
 	}
 	report.Beacons = directory.ListShares()
 	return report, nil
-}
-
-func createSigner(path string) (ed25519.PrivateKey, error) {
-	key, err := keys.GenerateSigner(rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	return key, keys.WriteSigner(path, key)
 }
 
 // ensureValidator creates a key set in keyDirectory unless it has one.
@@ -117,7 +106,7 @@ interruption, or with a higher --validators.`,
 			var reports []keyReport
 			for _, role := range keys.Roles {
 				path := keys.GetSignerPath(firmDirectory, role)
-				_, createErr := createSigner(path)
+				_, createErr := signers.Create(path)
 				if createErr != nil && !errors.Is(createErr, fs.ErrExist) {
 					return createErr
 				}
@@ -150,17 +139,18 @@ interruption, or with a higher --validators.`,
 
 func newKeysGenerateCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "generate FILE",
-		Short:   "Create one payment, administration, access, observer or supervisor key",
-		Long:    "Create one Ed25519 key in PKCS #8 PEM form. 'dovetail firm add-key' registers it and gives it a role.",
-		Example: "  dovetail keys generate acme/payment-2.pem",
-		Args:    cobra.ExactArgs(1),
+		Use:   "generate FILE|URI",
+		Short: "Create one payment, administration, access, observer or supervisor key",
+		Long:  "Create one Ed25519 key: a file in PKCS #8 PEM form, or a non-extractable key in the token of a pkcs11: URI.\n'dovetail firm add-key' registers it and gives it a role.",
+		Example: `  dovetail keys generate acme/payment-2.pem
+  dovetail keys generate 'pkcs11:token=acme;object=payment?module-path=/usr/lib/softhsm/libsofthsm2.so&pin-source=/etc/acme/pin'`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			key, err := createSigner(arguments[0])
+			public, err := signers.Create(arguments[0])
 			if err != nil {
 				return err
 			}
-			return printKeyReports(command, keyReport{Path: arguments[0], IsCreated: true, PublicKey: keys.GetPublicKey(key)})
+			return printKeyReports(command, keyReport{Path: signers.RedactPIN(arguments[0]), IsCreated: true, PublicKey: public})
 		},
 	}
 }
@@ -201,8 +191,8 @@ rotation connect.`,
 
 func newKeysShowCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "show PATH...",
-		Short:   "Show the public side of key files and key directories",
+		Use:     "show PATH|URI...",
+		Short:   "Show the public side of key files, key directories and keys in an HSM",
 		Example: "  dovetail keys show acme/payment.pem acme/validators/0",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -230,7 +220,7 @@ Validators look only at its public key, so it is valid for as long as that key i
   curl --cert acme/access.crt --key acme/access.pem https://validator.acme.example:7443/v1/accounts/F0-1`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			key, err := keys.ReadSigner(keyFile)
+			key, err := signers.Open(keyFile)
 			if err != nil {
 				return err
 			}
@@ -238,14 +228,18 @@ Validators look only at its public key, so it is valid for as long as that key i
 			if err != nil {
 				return err
 			}
+			public, err := protocol.GetSignerKey(key)
+			if err != nil {
+				return err
+			}
 			encoded := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})
 			if err := keys.CreateFile(outputFile, encoded, keys.PublicMode); err != nil {
 				return err
 			}
-			return printKeyReports(command, keyReport{Path: outputFile, IsCreated: true, PublicKey: keys.GetPublicKey(key)})
+			return printKeyReports(command, keyReport{Path: outputFile, IsCreated: true, PublicKey: public})
 		},
 	}
-	command.Flags().StringVar(&keyFile, "access-key", "", "`file` with the firm's access key")
+	command.Flags().StringVar(&keyFile, "access-key", "", "`file` or pkcs11: URI of the firm's access key")
 	command.Flags().StringVar(&outputFile, "out", "", "certificate `file` to create")
 	cli.RequireFlags(command, "access-key", "out")
 	return command

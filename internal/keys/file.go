@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
@@ -22,9 +23,17 @@ const (
 
 const formatVersion = 1
 
+var errTokenURI = errors.New("expected a file, not a PKCS #11 URI: only a firm's Ed25519 keys can be in an HSM")
+
+// IsTokenURI reports whether location is a PKCS #11 URI instead of a path.
+func IsTokenURI(location string) bool { return strings.HasPrefix(strings.ToLower(location), "pkcs11:") }
+
 // CreateFile durably creates path with data, and any missing parent directory. It never replaces a
 // file: if path exists, the error matches fs.ErrExist. An interruption leaves path absent or complete.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	if IsTokenURI(path) {
+		return errTokenURI
+	}
 	directory := filepath.Dir(path)
 	directoryMode := fs.FileMode(0o755)
 	if mode == SecretMode {
@@ -109,6 +118,9 @@ func checkSecretMode(file *os.File) error {
 
 // ReadSecretFile reads a key or token file, unless other users can access it.
 func ReadSecretFile(path string) ([]byte, error) {
+	if IsTokenURI(path) {
+		return nil, errTokenURI
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)

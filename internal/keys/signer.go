@@ -39,9 +39,14 @@ func writePrivateKey(path string, key any) error {
 	return EnsureFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyPEMType, Bytes: encoded}), SecretMode)
 }
 
-// ReadSigner reads a firm's Ed25519 key from the PKCS #8 PEM file at path.
+// ReadSigner reads a firm's Ed25519 key from the PKCS #8 PEM file at path. Package signers also opens keys in an HSM.
 func ReadSigner(path string) (ed25519.PrivateKey, error) {
 	return readPrivateKey[ed25519.PrivateKey](path, "Ed25519")
+}
+
+// ParseSigner decodes the content of a file from WriteSigner.
+func ParseSigner(data []byte) (ed25519.PrivateKey, error) {
+	return parsePrivateKey[ed25519.PrivateKey](data, "Ed25519")
 }
 
 func readPrivateKey[T any](path, algorithm string) (key T, err error) {

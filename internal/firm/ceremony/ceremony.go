@@ -12,6 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/dkg"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -77,7 +78,7 @@ func (s *Step) LoadFirm(firmDirectory, administrationKeyFile string) (err error)
 		}
 		validators = append(validators, directory.Validators...)
 	}
-	signer, err := keys.ReadSigner(administrationKeyFile)
+	signer, err := signers.Open(administrationKeyFile)
 	if err == nil {
 		s.party, err = dkg.NewParty(s.Ceremony, signer, validators)
 	}

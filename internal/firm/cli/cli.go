@@ -15,10 +15,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 )
 
-const jsonFlag = "json"
+const (
+	jsonFlag = "json"
+	// exitPINRejected is EX_NOPERM of sysexits.h. A service manager must not restart the command, because that could lock the token.
+	exitPINRejected = 77
+)
 
 // ExitError selects an exit status other than 1.
 type ExitError struct {
@@ -79,13 +84,16 @@ func ExecuteContext(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	if IsJSON(command) {
-		_ = json.NewEncoder(root.ErrOrStderr()).Encode(map[string]string{"error": err.Error()})
+	// The error for a misplaced argument quotes it.
+	if message := signers.RedactPIN(err.Error()); IsJSON(command) {
+		_ = json.NewEncoder(root.ErrOrStderr()).Encode(map[string]string{"error": message})
 	} else {
-		fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", root.Name(), err)
+		fmt.Fprintf(root.ErrOrStderr(), "%s: %s\n", root.Name(), message)
 	}
 	if exitErr, hasStatus := errors.AsType[*ExitError](err); hasStatus {
 		return exitErr.Status
+	} else if errors.Is(err, signers.ErrPINRejected) {
+		return exitPINRejected
 	}
 	return 1
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -49,7 +50,7 @@ func (c *Connection) AddCredentialFlags(command *cobra.Command) {
 	c.command = command
 	flags := command.Flags()
 	flags.StringVar(&c.GenesisFile, "genesis", "", "genesis `file`; a validator of another network is refused")
-	flags.StringVar(&c.AccessKeyFile, "access-key", "", "`file` with the firm's access key, for https URLs")
+	flags.StringVar(&c.AccessKeyFile, "access-key", "", "`file` or pkcs11: URI of the firm's access key, for https URLs")
 	flags.StringVar(&c.RootCAFile, "tls-ca", "", "PEM `file` with the certificates that validate https URLs (default: the system's)")
 }
 
@@ -63,9 +64,9 @@ func (c *Connection) AddFlags(command *cobra.Command) {
 	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "limit for the whole command; 0 is no limit")
 }
 
-// AddKeyFlag registers --key, the file with the firm's key for role.
+// AddKeyFlag registers --key, the location of the firm's key for role.
 func (c *Connection) AddKeyFlag(command *cobra.Command, role protocol.KeyRole) {
-	command.Flags().StringVar(&c.KeyFile, "key", "", fmt.Sprintf("`file` with the firm's %s key", role))
+	command.Flags().StringVar(&c.KeyFile, "key", "", fmt.Sprintf("`file` or pkcs11: URI of the firm's %s key", role))
 }
 
 // NewContext returns command's context, limited by --timeout.
@@ -114,9 +115,9 @@ func (c *Connection) GetKeyPath(firm protocol.FirmID, role protocol.KeyRole) str
 func (c *Connection) ReadSigner(firm protocol.FirmID, role protocol.KeyRole) (crypto.Signer, error) {
 	path := c.GetKeyPath(firm, role)
 	if path == "" {
-		return nil, fmt.Errorf("--key is required: the file with firm %d's %s key", firm, role)
+		return nil, fmt.Errorf("--key is required: the file or pkcs11: URI of firm %d's %s key", firm, role)
 	}
-	return keys.ReadSigner(path)
+	return signers.Open(path)
 }
 
 // BuildConfig returns the configuration of a client that does not sign. A read gives up after two
@@ -135,7 +136,7 @@ func (c *Connection) BuildConfig() (config client.Config, err error) {
 		config.Network = genesis.Hash()
 	}
 	if c.AccessKeyFile != "" {
-		if config.AccessKey, err = keys.ReadSigner(c.AccessKeyFile); err != nil {
+		if config.AccessKey, err = signers.Open(c.AccessKeyFile); err != nil {
 			return config, fmt.Errorf("--access-key: %w", err)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/site"
@@ -109,7 +110,7 @@ func ReadConfig(path string) (Config, error) {
 		paths = append(paths, &config.Observer.KeyFile, &config.Observer.TLSCAFile)
 	}
 	for _, field := range paths {
-		if *field != "" && !filepath.IsAbs(*field) {
+		if *field != "" && !filepath.IsAbs(*field) && !keys.IsTokenURI(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
-	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/internal/validator/upstream"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -27,7 +27,7 @@ const (
 type ObserverConfig struct {
 	// Validators are the URLs of their APIs, in the order of preference.
 	Validators []string `json:"validators"`
-	// KeyFile has an Ed25519 key that is in each validator's observer_keys. URLs with TLS need it.
+	// KeyFile is the path or PKCS #11 URI of an Ed25519 key that is in each validator's observer_keys. URLs with TLS need it.
 	KeyFile string `json:"key_file,omitempty"`
 	// TLSCAFile replaces the system's authorities for the validators' certificates.
 	TLSCAFile string `json:"tls_ca_file,omitempty"`
@@ -91,7 +91,7 @@ func (c *ObserverConfig) validate() error {
 func (c *ObserverConfig) loadUpstreamConfig(network protocol.Network) (upstream.Config, error) {
 	config, tlsConfig := upstream.Config{URLs: c.Validators, Network: network}, &tls.Config{MinVersion: tls.VersionTLS13}
 	if c.KeyFile != "" {
-		key, err := keys.ReadSigner(c.KeyFile)
+		key, err := signers.Open(c.KeyFile)
 		if err != nil {
 			return config, fmt.Errorf("observer.key_file: %w", err)
 		}
@@ -99,7 +99,10 @@ func (c *ObserverConfig) loadUpstreamConfig(network protocol.Network) (upstream.
 		if err != nil {
 			return config, fmt.Errorf("observer.key_file: %w", err)
 		}
-		config.PublicKey, tlsConfig.Certificates = keys.GetPublicKey(key), []tls.Certificate{certificate}
+		if config.PublicKey, err = protocol.GetSignerKey(key); err != nil {
+			return config, fmt.Errorf("observer.key_file: %w", err)
+		}
+		tlsConfig.Certificates = []tls.Certificate{certificate}
 	}
 	if c.TLSCAFile != "" {
 		certificates, err := inputfile.Read(c.TLSCAFile, inputfile.MaxSettingsBytes)

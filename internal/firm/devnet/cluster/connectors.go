@@ -18,6 +18,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/keys/signers"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -106,7 +107,7 @@ func publishEncryptionKey(ctx context.Context, config client.Config, firm protoc
 		return 0, err
 	}
 	config.Firm = firm
-	if config.Signer, err = keys.ReadSigner(keys.GetSignerPath(firmDirectory, protocol.RoleAdministration)); err != nil {
+	if config.Signer, err = signers.Open(keys.GetSignerPath(firmDirectory, protocol.RoleAdministration)); err != nil {
 		return 0, err
 	}
 	ledger, err := client.New(config)

@@ -1,0 +1,184 @@
+package signers
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/miekg/pkcs11"
+)
+
+// minResetInterval limits the load on a token that keeps failing.
+const minResetInterval = time.Second
+
+// ErrPINRejected reports a login that must not be repeated, because that could lock the token.
+var ErrPINRejected = errors.New("the PIN is not accepted")
+
+// library has the functions of pkcs11.Ctx that this package calls.
+type library interface {
+	Initialize(...pkcs11.InitializeOption) error
+	Finalize() error
+	GetInfo() (pkcs11.Info, error)
+	GetSlotList(hasToken bool) ([]uint, error)
+	GetSlotInfo(slot uint) (pkcs11.SlotInfo, error)
+	GetTokenInfo(slot uint) (pkcs11.TokenInfo, error)
+	OpenSession(slot, flags uint) (pkcs11.SessionHandle, error)
+	CloseSession(pkcs11.SessionHandle) error
+	Login(session pkcs11.SessionHandle, userType uint, pin string) error
+	FindObjectsInit(pkcs11.SessionHandle, []*pkcs11.Attribute) error
+	FindObjects(session pkcs11.SessionHandle, maxCount int) ([]pkcs11.ObjectHandle, bool, error)
+	FindObjectsFinal(pkcs11.SessionHandle) error
+	GetAttributeValue(pkcs11.SessionHandle, pkcs11.ObjectHandle, []*pkcs11.Attribute) ([]*pkcs11.Attribute, error)
+	GenerateKeyPair(session pkcs11.SessionHandle, mechanisms []*pkcs11.Mechanism, public, private []*pkcs11.Attribute) (pkcs11.ObjectHandle, pkcs11.ObjectHandle, error)
+	SignInit(pkcs11.SessionHandle, []*pkcs11.Mechanism, pkcs11.ObjectHandle) error
+	Sign(pkcs11.SessionHandle, []byte) ([]byte, error)
+}
+
+// module is a loaded PKCS #11 library. Its initialization and its logins belong to the process, so all of its keys share it.
+type module struct {
+	library
+
+	// stateMutex is held for reading during each use of a session, and for writing by reset.
+	stateMutex sync.RWMutex
+	// generation counts the resets, each of which invalidates all sessions.
+	generation        uint64
+	resetTime         time.Time
+	initializationErr error
+
+	loginMutex     sync.Mutex
+	rejectedLogins map[credential]error
+}
+
+type credential struct{ tokenLabel, tokenSerial, pin string }
+
+var (
+	modulesMutex  sync.Mutex
+	modulesByPath = make(map[string]*module)
+)
+
+func loadModule(uri *keyURI) (*module, error) {
+	path, err := uri.GetModule()
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("find the PKCS #11 module: %w", err)
+	}
+	modulesMutex.Lock()
+	defer modulesMutex.Unlock()
+	if modulesByPath[path] == nil {
+		loaded := pkcs11.New(path)
+		if loaded == nil {
+			return nil, fmt.Errorf("module-path %s cannot be loaded: it is not a PKCS #11 library for this system, or ldd shows a missing dependency", path)
+		}
+		modulesByPath[path] = newModule(loaded)
+	}
+	return modulesByPath[path], nil
+}
+
+func newModule(loaded library) *module {
+	return &module{library: loaded, initializationErr: loaded.Initialize(), rejectedLogins: make(map[credential]error)}
+}
+
+// reset initializes the module again, unless that has happened since failedGeneration or within minResetInterval. Many modules
+// find a restarted token only then.
+func (m *module) reset(failedGeneration uint64) {
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	if m.generation == failedGeneration && time.Since(m.resetTime) >= minResetInterval {
+		_ = m.Finalize() // It fails if the module has lost its state already.
+		m.initializationErr = m.Initialize()
+		m.generation, m.resetTime = m.generation+1, time.Now()
+	}
+}
+
+// findToken returns the only token that uri matches.
+func (m *module) findToken(uri *keyURI) (slot uint, token pkcs11.TokenInfo, err error) {
+	if m.initializationErr != nil && !errors.Is(m.initializationErr, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
+		return 0, token, fmt.Errorf("initialize the module: %w", m.initializationErr)
+	}
+	info, infoErr := m.GetInfo()
+	slots, err := m.GetSlotList(true)
+	if err != nil || infoErr != nil {
+		return 0, token, fmt.Errorf("list the module's tokens: %w", errors.Join(infoErr, err))
+	}
+	var matches, others []string
+	for _, candidate := range slots {
+		slotInfo, slotErr := m.GetSlotInfo(candidate)
+		tokenInfo, err := m.GetTokenInfo(candidate)
+		description := fmt.Sprintf("token %q with serial %q", tokenInfo.Label, tokenInfo.SerialNumber)
+		switch err = errors.Join(slotErr, err); {
+		case err != nil:
+			others = append(others, fmt.Sprintf("slot %d with error %q", candidate, err))
+		case tokenInfo.Flags&pkcs11.CKF_TOKEN_INITIALIZED == 0:
+		case uri.matchesToken(&info, candidate, &slotInfo, &tokenInfo):
+			slot, token, matches = candidate, tokenInfo, append(matches, description)
+		default:
+			others = append(others, description)
+		}
+	}
+	if len(matches) == 0 {
+		return 0, token, fmt.Errorf("no token matches; the module has [%s]", strings.Join(others, ", "))
+	} else if len(matches) > 1 {
+		return 0, token, fmt.Errorf("%d tokens match, expected one; select by token or serial from [%s]", len(matches), strings.Join(matches, ", "))
+	}
+	return slot, token, nil
+}
+
+func (u *keyURI) matchesToken(info *pkcs11.Info, slot uint, slotInfo *pkcs11.SlotInfo, token *pkcs11.TokenInfo) bool {
+	for name, actual := range map[string]string{
+		"token": token.Label, "manufacturer": token.ManufacturerID, "serial": token.SerialNumber, "model": token.Model,
+		"slot-id": strconv.FormatUint(uint64(slot), 10), "slot-description": slotInfo.SlotDescription, "slot-manufacturer": slotInfo.ManufacturerID,
+		"library-manufacturer": info.ManufacturerID, "library-description": info.LibraryDescription,
+		"library-version": fmt.Sprintf("%d.%d", info.LibraryVersion.Major, info.LibraryVersion.Minor),
+	} {
+		expected, exists := u.GetPathAttribute(name, false)
+		if name == "library-version" && !strings.Contains(expected, ".") {
+			expected += ".0"
+		}
+		if exists && expected != strings.TrimRight(actual, "\x00") {
+			return false
+		}
+	}
+	return true
+}
+
+// logIn gives a token each wrong PIN at most once, and never uses its last attempt.
+func (m *module) logIn(session pkcs11.SessionHandle, slot uint, uri *keyURI) error {
+	m.loginMutex.Lock()
+	defer m.loginMutex.Unlock()
+	token, err := m.GetTokenInfo(slot)
+	if err != nil {
+		return fmt.Errorf("read the token's state: %w", err)
+	}
+	if !uri.HasPIN() && token.Flags&pkcs11.CKF_LOGIN_REQUIRED == 0 {
+		return nil
+	}
+	pin, err := uri.readPIN()
+	if err != nil {
+		return err
+	}
+	attempt := credential{token.Label, token.SerialNumber, pin}
+	switch {
+	case m.rejectedLogins[attempt] != nil:
+		return m.rejectedLogins[attempt]
+	case token.Flags&pkcs11.CKF_USER_PIN_LOCKED != 0:
+		return fmt.Errorf("%w: the token is locked; its security officer must unlock it", ErrPINRejected)
+	case token.Flags&pkcs11.CKF_USER_PIN_FINAL_TRY != 0:
+		return fmt.Errorf("%w: one more wrong PIN would lock the token, so none was tried; log in once with the token's own tool", ErrPINRejected)
+	}
+	err = m.Login(session, pkcs11.CKU_USER, pin)
+	switch code, _ := errors.AsType[pkcs11.Error](err); code {
+	case pkcs11.CKR_PIN_INCORRECT, pkcs11.CKR_PIN_INVALID, pkcs11.CKR_PIN_LEN_RANGE, pkcs11.CKR_PIN_EXPIRED, pkcs11.CKR_PIN_LOCKED:
+		m.rejectedLogins[attempt] = fmt.Errorf("%w, and this process does not try it again: %w", ErrPINRejected, err)
+		return m.rejectedLogins[attempt]
+	}
+	if err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
+		return fmt.Errorf("log in: %w", err)
+	}
+	return nil
+}
