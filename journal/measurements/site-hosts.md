@@ -7,3 +7,18 @@ A validator receives every transfer, so a host with one site of eight does nearl
 
 1. **Why do threads wait for a core while a third of the host is idle, and do fewer threads or pinned cores help?** The local machine has other processors, no tunnels, and a kernel that spreads tasks.
    Five runs, each with 10 s at 8,000, 14,000 and 20,000 transfers/s, and with profiles.
+
+## Threads and pinning, at commit 1e819df6
+
+One run of each variant, in this order, on the same hosts. Three or four of the 24 had 50 to 68% steal time throughout, and their validators fell behind in every run.
+
+| Each validator | p99 at 8,000/s; 14,000/s, in s | At 20,000/s: completed; p99; interval | CPU time for each transfer |
+| --- | --- | --- | --- |
+| 4 threads | 1.58; 1.47 | 15,400/s; 6.9 s; 267 ms | 39.5 µs |
+| 1 thread | 0.93; 1.80 | 13,600/s; 11.3 s; 289 ms | 37.7 µs |
+| 1 thread on one core | 1.01; 1.54 | 17,800/s; 2.7 s; 307 ms | 34.2 µs |
+| **2 threads** | 1.00; 1.59 | 18,400/s; 2.1 s; 292 ms | 34.0 µs |
+| 2 threads on two cores | 0.95; 1.69 | 12,700/s; 6.5 s; 604 ms | 39.3 µs |
+
+The rows differ by less than the hosts' load varied, so my guess that pinning would free the idle third is not confirmed. The option to pin (commit a1e6ef5c) is removed.
+The lab now gives a validator with one core two threads, as Go does in a container of that size. In the two rows with a p99 of 7 and 11 s, rounds kept their pace and only the largest firm waited, at its gateway.

@@ -45,8 +45,6 @@ type Config struct {
 	// MaxProcs is each validator's GOMAXPROCS. With 0 it is 1, with each validator pinned to one core,
 	// if validators outnumber cores.
 	MaxProcs int
-	// PinnedCoreCount, if above 0, pins each validator to that many consecutive cores.
-	PinnedCoreCount int
 	// PreviousExecutable, unless empty, is the lab program that runs each validator until Upgrade.
 	PreviousExecutable string
 }
@@ -105,7 +103,7 @@ func Start(config Config) (_ *Cluster, err error) {
 	if err := c.cores.confineLab(); err != nil {
 		return nil, err
 	}
-	c.spawner = newSpawner(c.cores, len(validators), config.MaxProcs, config.PinnedCoreCount)
+	c.spawner = newSpawner(c.cores, len(validators), config.MaxProcs)
 	for slot, validator := range validators {
 		c.members = append(c.members, &member{cluster: c, validator: validator, slot: slot, name: fmt.Sprint("validator-", validator)})
 	}

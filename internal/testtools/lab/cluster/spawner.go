@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"time"
 )
 
@@ -13,6 +12,8 @@ const (
 	// defaultMaxProcs covers a validator's bursts of signature checks. More threads would only spin,
 	// unless the validator has that many cores to itself.
 	defaultMaxProcs = 4
+	// sharedCoreMaxProcs applies with at most one core for each validator. It is Go's own default under a CPU limit of one core.
+	sharedCoreMaxProcs = 2
 	// Under minPinnedPerCore validators for each core, pinning would give some of them half the CPU time of the others.
 	minPinnedPerCore = 2
 	// From minBatchScheduledPerCore validators on each core, context switches take a large part of the
@@ -30,29 +31,26 @@ type spawner struct {
 	requests chan func()
 	maxProcs int
 	cores    []int
-	// pinnedCoreCount, if above 0, gives each process that many consecutive cores, instead of all.
-	pinnedCoreCount int
+	// isPinning gives each process one of cores, instead of all.
+	isPinning bool
 }
 
-func newSpawner(cores coreSets, validatorCount, maxProcs, pinnedCoreCount int) *spawner {
-	s := &spawner{requests: make(chan func()), maxProcs: maxProcs, cores: cores.validators, pinnedCoreCount: min(pinnedCoreCount, len(cores.validators))}
+func newSpawner(cores coreSets, validatorCount, maxProcs int) *spawner {
+	s := &spawner{requests: make(chan func()), maxProcs: maxProcs, cores: cores.validators}
 	switch {
 	case maxProcs > 0:
-	case s.pinnedCoreCount > 0:
-		s.maxProcs = s.pinnedCoreCount
 	case validatorCount >= minPinnedPerCore*len(s.cores):
 		// Waking an idle core costs more than handling a packet. But under validators.cpu_cores, the
 		// capacity of those cores is under test, and pinning would leave one idle while another is full.
-		s.maxProcs = 1
-		if len(cores.clients) == 0 {
-			s.pinnedCoreCount = 1
-		}
+		s.maxProcs, s.isPinning = 1, len(cores.clients) == 0
+	case validatorCount >= len(s.cores):
+		s.maxProcs = min(len(s.cores), sharedCoreMaxProcs)
 	default:
 		s.maxProcs = min(len(s.cores), max(defaultMaxProcs, len(s.cores)/validatorCount))
 	}
 	go func() {
 		runtime.LockOSThread() // never unlocked, so no other goroutine inherits the affinity
-		if perCore := validatorCount / len(s.cores); s.pinnedCoreCount == 1 && perCore >= minBatchScheduledPerCore {
+		if perCore := validatorCount / len(s.cores); s.isPinning && perCore >= minBatchScheduledPerCore {
 			setBatchScheduling(batchTimeSlice, min(time.Duration(perCore)*timerSlackPerValidator, maxTimerSlack))
 		}
 		for request := range s.requests {
@@ -68,8 +66,8 @@ func (s *spawner) selectCores(slot, coreLimit int) []int {
 	switch {
 	case coreLimit > 0 && coreLimit < len(s.cores):
 		return s.cores[:coreLimit]
-	case s.pinnedCoreCount > 0:
-		return slices.Concat(s.cores, s.cores)[slot%len(s.cores):][:s.pinnedCoreCount]
+	case s.isPinning:
+		return []int{s.cores[slot%len(s.cores)]}
 	}
 	return s.cores
 }

@@ -12,7 +12,7 @@ import (
 func readChildTimerSlack(t *testing.T, validatorCount int) time.Duration {
 	cores, err := divideCores(0)
 	require.NoError(t, err)
-	s := newSpawner(cores, validatorCount, 0, 0)
+	s := newSpawner(cores, validatorCount, 0)
 	defer s.close()
 	var output strings.Builder
 	command := exec.Command("cat", "/proc/self/timerslack_ns")
