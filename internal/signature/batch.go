@@ -39,7 +39,7 @@ func VerifyTransactions(network protocol.Network, transactions []protocol.Transa
 // VerifyBatch reports whether Verify accepts every one of items. It accepts an invalid batch with
 // probability 2^-128 in each call, whatever the sender computes. An empty batch is valid.
 //
-// It checks that 8 * (sum(z*R) + sum(z*k*A) - sum(z*s)*B) is the identity, with a secret random 128-bit z for
+// It checks that 8 * (sum(z*R) + sum(z*k*A) - sum(z*s)*B) is the identity, with a secret random z, one of at least 2^128, for
 // each signature. The terms of one key A are merged, so a repeated key costs one multiplication.
 func VerifyBatch(items []Item) bool {
 	switch len(items) {
@@ -75,16 +75,17 @@ func VerifyBatch(items []Item) bool {
 			keyIndex, keyIndexes[item.Key] = len(challengeSums), len(challengeSums)
 			keys, challengeSums = append(keys, key), append(challengeSums, new(productSum))
 		}
-
-		// Neither call can fail: the buffers have the required lengths.
-		var z [scalar.ScalarSize]byte
-		_, _ = random.Read(z[:coefficientBytes])
-		_, _ = term.coefficient.SetBits(z[:])
-		challenge := hashChallenge(item)
+		term.keyIndex = keyIndex
+	}
+	coefficientSet := selectCoefficientSet(len(keys) + len(items))
+	for index := range items {
+		item, term := &items[index], &terms[index]
+		z, challenge := coefficientSet.drawCoefficient(random), hashChallenge(item)
+		_, _ = term.coefficient.SetBits(z[:]) // The length is right.
 
 		points[index], coefficients[index] = &term.point, &term.coefficient
-		responseSum.addProduct(&buffers.operands, z[:coefficientBytes], item.Signature[32:])
-		challengeSums[keyIndex].addProduct(&buffers.operands, z[:coefficientBytes], challenge[:])
+		responseSum.addProduct(&buffers.operands, z[:], item.Signature[32:])
+		challengeSums[term.keyIndex].addProduct(&buffers.operands, z[:], challenge[:])
 	}
 	keyCoefficients := append(make([]*scalar.Scalar, 0, len(keys)), scalar.New().Neg(responseSum.reduceSum()))
 	for _, challengeSum := range challengeSums {
@@ -94,12 +95,10 @@ func VerifyBatch(items []Item) bool {
 	return sum.ExpandedMultiscalarMulVartime(keyCoefficients, keys, coefficients, points).IsSmallOrder()
 }
 
-// coefficientBytes is the length of z.
-const coefficientBytes = 16
-
 type commitmentTerm struct {
 	point       curve.EdwardsPoint
 	coefficient scalar.Scalar
+	keyIndex    int
 }
 
 // termBuffer is the memory of one VerifyBatch, which writes each element before it reads it.

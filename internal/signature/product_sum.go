@@ -1,7 +1,9 @@
 package signature
 
 import (
+	"encoding/binary"
 	"math/big"
+	"math/bits"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -16,7 +18,7 @@ type productSum struct{ value big.Int }
 // productOperands is the reusable memory of addProduct.
 type productOperands struct{ first, second, product big.Int }
 
-// addProduct takes little-endian integers of at most 64 bytes.
+// addProduct takes little-endian integers whose lengths are multiples of 8 bytes.
 func (s *productSum) addProduct(operands *productOperands, first, second []byte) {
 	s.value.Add(&s.value, operands.product.Mul(setLittleEndian(&operands.first, first), setLittleEndian(&operands.second, second)))
 }
@@ -30,7 +32,11 @@ func (s *productSum) reduceSum() *scalar.Scalar {
 }
 
 func setLittleEndian(integer *big.Int, encoded []byte) *big.Int {
-	reversed := append(make([]byte, 0, 64), encoded...)
-	slices.Reverse(reversed)
-	return integer.SetBytes(reversed)
+	words := integer.Bits()[:0]
+	for ; len(encoded) > 0; encoded = encoded[8:] {
+		for shift := 0; shift < 64; shift += bits.UintSize {
+			words = append(words, big.Word(binary.LittleEndian.Uint64(encoded)>>shift))
+		}
+	}
+	return integer.SetBits(words)
 }
