@@ -40,6 +40,10 @@ func (f osFile) StartWriteback(offset, length int64) {
 	})
 }
 
+func (f osFile) Evict(offset, length int64) {
+	_ = f.control(func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED) })
+}
+
 func (f osFile) Discard(offset, length int64) {
 	_ = f.control(func(descriptor int) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)

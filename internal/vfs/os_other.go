@@ -8,4 +8,6 @@ func (osFile) StartRead(_, _ int64) {}
 
 func (osFile) StartWriteback(_, _ int64) {}
 
+func (osFile) Evict(_, _ int64) {}
+
 func (osFile) Discard(_, _ int64) {}

@@ -51,6 +51,8 @@ type File interface {
 	StartRead(offset, length int64)
 	// StartWriteback is a hint that shortens a later Sync. It makes nothing durable.
 	StartWriteback(offset, length int64)
+	// Evict is a hint that the range is rarely read again, so the page cache can reuse its synced pages.
+	Evict(offset, length int64)
 	// Discard is a hint that the range is never read again, so its disk space can be released.
 	Discard(offset, length int64)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -22,8 +23,13 @@ const (
 	// Write-back starts once minWritebackBytes await a Sync. Less is synced in a few milliseconds, and Linux
 	// throttles write-back so that it can hold up every fsync of the disk; see journal/decisions/one-host-efficiency.md.
 	minWritebackBytes = 768 << 10
-	pageBytes         = 4096
-	scanChunkBytes    = 64 << 10
+	// The page cache keeps the last cachedBytes that were appended, for feeds and peers. Later appends reuse the other pages, which on
+	// a virtual machine can be ten times faster than the first use of a page; see journal/decisions/ledger-cpu.md.
+	cachedBytes = 32 << 20
+	// evictionChunkBytes is the largest unit of the page cache, which evicts only whole ones.
+	evictionChunkBytes = 2 << 20
+	pageBytes          = 4096
+	scanChunkBytes     = 64 << 10
 )
 
 var recordMagic = []byte{'D', 'V', 'T', 'L', FormatVersion}
@@ -62,6 +68,8 @@ type Log struct {
 	mutex sync.Mutex
 	// Every record that was appended before durableEnd is durable.
 	end, durableEnd Address
+	// cachedStart is the first address that was appended and not evicted.
+	cachedStart     Address
 	writebackOffset int64
 	unsyncedBytes   int
 	buffer          []byte
@@ -80,7 +88,7 @@ func OpenLog(fileSystem vfs.FS, directory string, secret [32]byte, used Address,
 		last = max(last, number)
 	}
 	end := newAddress(last+1, 0)
-	return &Log{segments: segments, secret: secret, segmentBytes: segmentBytes, end: end, durableEnd: end}, nil
+	return &Log{segments: segments, secret: secret, segmentBytes: segmentBytes, end: end, durableEnd: end, cachedStart: end}, nil
 }
 
 func (l *Log) computeTag(address Address, header []byte) []byte {
@@ -151,7 +159,26 @@ func (l *Log) AppendAll(records []Record) error {
 			return err
 		}
 	}
+	l.evictOldChunks()
 	return nil
+}
+
+// evictOldChunks needs l.mutex.
+func (l *Log) evictOldChunks() {
+	for {
+		segment, offset := l.cachedStart.getSegment(), l.cachedStart.getOffset()
+		if int64(l.durableEnd.getSegment()-segment)*l.segmentBytes+l.durableEnd.getOffset()-offset < cachedBytes+evictionChunkBytes {
+			return
+		}
+		length := int64(evictionChunkBytes)
+		if l.cachedStart += evictionChunkBytes; offset+length >= l.segmentBytes {
+			l.cachedStart, length = newAddress(segment+1, 0), math.MaxUint32 // The last record exceeds segmentBytes.
+		}
+		_ = l.segments.useSegment(segment, func(file vfs.File) error { // A released segment has no pages.
+			file.Evict(offset, length)
+			return nil
+		})
+	}
 }
 
 // GetEnd returns an address at or before that of every later Append.

@@ -111,6 +111,8 @@ func (s *splitFile) StartRead(_, _ int64) {}
 
 func (s *splitFile) StartWriteback(_, _ int64) {}
 
+func (s *splitFile) Evict(_, _ int64) {}
+
 func (s *splitFile) Sync() error {
 	s.mutex.Lock()
 	parts := slices.AppendSeq([]vfs.File{s.first}, maps.Values(s.later))

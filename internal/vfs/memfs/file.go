@@ -81,6 +81,8 @@ func (f *file) markSectorsLost() {
 
 func (f *file) StartWriteback(_, _ int64) {}
 
+func (f *file) Evict(_, _ int64) {}
+
 func (f *file) StartRead(_, _ int64) {}
 
 // Discard zeroes the range, so that a test notices a later read.
