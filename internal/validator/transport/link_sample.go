@@ -38,6 +38,11 @@ type pingTrain struct {
 	sentBytes int
 }
 
+// computeRateSince returns the bytes a second that were sent between earlier and p.
+func (p pingTrain) computeRateSince(earlier pingTrain) float64 {
+	return float64(p.sentBytes-earlier.sentBytes) / (p.sentAt - earlier.sentAt).Seconds()
+}
+
 // The timestamps differ from each other, and from those of other pings that are sent at the same time.
 func (p pingTrain) getTimestamp() instant       { return p.sentAt - 4 }
 func (p pingTrain) getPaddedTimestamp() instant { return p.sentAt - 5 }

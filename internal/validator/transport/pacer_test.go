@@ -205,3 +205,40 @@ func TestBriefDelaysDoNotLowerTheRateBelowTheInitialOne(t *testing.T) {
 		}
 	})
 }
+
+// Each receiver's link is the limit, so the filler pulse, which one validator sends at a time, measures three times the share of a sender.
+func TestSuddenOverloadOfSharedLinksLosesFewShards(t *testing.T) {
+	t.Parallel()
+	const validatorCount, shardsPerPeer, tickCount = 4, 35, 150
+	const maxLostCount = validatorCount * (validatorCount - 1) * shardsPerPeer * tickCount / 100
+	lostCounts := make([]int64, 5)
+	for index := range lostCounts {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := transporttest.NewCluster(t, validatorCount, transporttest.Conditions{Delay: 25 * time.Millisecond, Jitter: 5 * time.Millisecond, BytesPerSecond: 12_500_000})
+			var lostCount atomic.Int64
+			for _, member := range cluster.Transports {
+				member.Handle(transport.Data, func(protocol.ValidatorID, []byte) { lostCount.Add(-1) })
+			}
+			offerLoad := func(shardCount, tickCount int) {
+				for range tickCount {
+					for _, member := range cluster.Transports {
+						for range shardCount {
+							member.Broadcast(transport.Data, make([]byte, transport.MaxPayload))
+						}
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+			offerLoad(1, 300)
+			offerLoad(shardsPerPeer, tickCount)
+			time.Sleep(2 * time.Second)
+			for _, member := range cluster.Transports {
+				lostCount.Add(int64(member.GetStats().Channels[transport.Data].SentMessages))
+			}
+			lostCounts[index] = lostCount.Load()
+		})
+	}
+	if slices.Sort(lostCounts); lostCounts[len(lostCounts)/2] > maxLostCount {
+		t.Errorf("the links dropped %d shards, expected a median of at most %d", lostCounts, maxLostCount)
+	}
+}

@@ -18,8 +18,11 @@ const (
 	// start at least sampleIntervalPerPing apart for each ping of a train, which a peer's control limit allows.
 	busyShare             = 0.6
 	sampleIntervalPerPing = 10 * time.Millisecond
-	// Below busyShare of the rate itself, and without a queue, they start calmSampleInterval apart.
-	calmSampleInterval = time.Second
+	// The link is calm without a queue, below busyShare of the rate itself, and until the load rises by calmLoadGain.
+	// The time between two samples is then the time that it has been calm, divided by calmTimeDivisor, and at most maxCalmSampleInterval.
+	calmLoadGain          = 1.25
+	calmTimeDivisor       = 4
+	maxCalmSampleInterval = time.Second
 	// A pulse needs a backlog of minPulseBacklog. It sends basePulseTime of the rate, plus one and a half times the jitter,
 	// up to maxPulseTime, and less behind a queue.
 	minPulseBacklog             = 20 * time.Millisecond
@@ -42,6 +45,10 @@ const (
 	// A queue above maxQueueDelay plus the noise is drained by a pause of at most maxPause.
 	maxQueueDelay = 25 * time.Millisecond
 	maxPause      = 250 * time.Millisecond
+	// Other senders can keep a shared queue filled during one pause, so a delay belongs to the path only after maxDrainCount.
+	maxDrainCount = 3
+	// A pulse would refill a queue that two samples have found, so it waits for congestedPulseInterval.
+	congestedPulseInterval = 2 * time.Second
 )
 
 // Prober sends the packets with which a RateControl measures the link. They precede every channel, and the pacer
@@ -86,8 +93,11 @@ type RateControl struct {
 	// previous marks the start of the latest interval, and previousQueueDelay is its measurement, if any.
 	previous           pingTrain
 	previousQueueDelay time.Duration
-	// undrainedRate is the rate before the pause that the next sample follows, or 0.
-	undrainedRate int
+	// The link has been calm since calmSince, when the used rate was calmLoad.
+	calmSince instant
+	calmLoad  float64
+	// The next sample follows drainCount consecutive pauses, before which the rate was undrainedRate.
+	drainCount, undrainedRate int
 	// hasRecurringQueue means that a queue was drained, and that only samples directly after a pause have since been without one.
 	hasRecurringQueue bool
 
@@ -172,7 +182,7 @@ func (c *RateControl) getQuantumBytes() int {
 
 func (c *RateControl) startSampleIfBusy(backlogBytes int, now instant) {
 	pacer := &c.pacer
-	usedRate := float64(pacer.sentBytes-c.previous.sentBytes) / (now - c.previous.sentAt).Seconds()
+	usedRate := pingTrain{sentAt: now, sentBytes: pacer.sentBytes}.computeRateSince(c.previous)
 	isBusy := usedRate > busyShare*float64(min(pacer.bytesPerSecond, initialSendBytesPerSecond)) && now-c.previous.sentAt > maxPulseTime
 	isPulseDue := now >= c.pulseDue && backlogBytes > pacer.computeBytes(minPulseBacklog)
 	if c.calibrationDue != 0 && now >= c.calibrationDue && !isPulseDue && c.prober.IsActive(now) {
@@ -182,15 +192,15 @@ func (c *RateControl) startSampleIfBusy(backlogBytes int, now instant) {
 		}
 		return
 	}
-	if !isBusy && !isPulseDue && c.undrainedRate == 0 {
+	if !isBusy && !isPulseDue && c.drainCount == 0 {
 		if now-c.previous.sentAt > maxPause {
-			c.previous, c.previousQueueDelay = pingTrain{sentAt: now, sentBytes: pacer.sentBytes}, 0
+			c.previous, c.previousQueueDelay, c.calmLoad = pingTrain{sentAt: now, sentBytes: pacer.sentBytes}, 0, 0
 		}
 		return
 	}
 	if !isPulseDue {
-		isCalm := usedRate < busyShare*float64(pacer.bytesPerSecond) && c.previousQueueDelay < maxQueueDelay/2 && c.undrainedRate == 0
-		if !isCalm || now-c.previous.sentAt >= calmSampleInterval {
+		isCalm := usedRate < min(busyShare*float64(pacer.bytesPerSecond), calmLoadGain*c.calmLoad)
+		if !isCalm || now-c.previous.sentAt >= min((now-c.calmSince)/calmTimeDivisor, maxCalmSampleInterval) {
 			c.startSample(jitterPerPing, now)
 		}
 		return
@@ -214,26 +224,33 @@ func (c *RateControl) finishSample(now instant) {
 	sample := &c.sample
 	c.loss.recordTrain(sample)
 	answered := sample.listMeasured(beforePulse)
-	queueDelay, undrainedRate := time.Duration(0), c.undrainedRate
-	c.undrainedRate = 0
+	queueDelay, drainCount := time.Duration(0), c.drainCount
+	if c.drainCount = 0; drainCount == 0 {
+		c.undrainedRate = c.pacer.bytesPerSecond
+	}
 	if len(answered) > 0 {
 		sample.jitter = max(sample.jitter, computeJitter(answered))
 		queueDelay = measureQueueDelay(answered, now)
 	}
 	switch isQueued := queueDelay > maxQueueDelay+sample.getNoise(); {
-	case isQueued && undrainedRate > 0:
-		// The delay outlasted a pause, so it belongs to the path or to other senders.
+	case isQueued && drainCount == maxDrainCount:
+		// The delay belongs to the path or to other senders.
 		for _, known := range sample.peers {
 			known.base += queueDelay
 		}
 		queueDelay = 0
-		c.pacer.setRate(undrainedRate, now)
+		c.pacer.setRate(c.undrainedRate, now)
 	case isQueued:
+		c.drainCount = drainCount + 1
 		c.drainQueue(queueDelay, now)
 	case len(sample.trains) > afterPulse && len(answered) > 0:
 		c.evaluatePulse(answered, now)
 	}
-	c.hasRecurringQueue = c.undrainedRate > 0 || c.hasRecurringQueue && (undrainedRate > 0 || queueDelay >= maxQueueDelay/2)
+	hasQueue := drainCount > 0 || queueDelay >= maxQueueDelay/2
+	c.hasRecurringQueue = c.drainCount > 0 || c.hasRecurringQueue && hasQueue
+	if load := sample.trains[beforePulse].computeRateSince(c.previous); hasQueue || load >= calmLoadGain*c.calmLoad {
+		c.calmSince, c.calmLoad = now, load
+	}
 	if len(answered) > 0 {
 		sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known.delays[beforePulse].count == 0 })
 	}
@@ -241,16 +258,16 @@ func (c *RateControl) finishSample(now instant) {
 	c.previous, c.previousQueueDelay, sample.trains = sample.trains[0], queueDelay, sample.trains[:0]
 }
 
-// drainQueue lowers the rate to what the link carried in the last interval, by at most half, and pauses for
+// drainQueue lowers the rate to what the link carried in the last interval, and to at least half of what was sent. It pauses for
 // the queue that has grown by now.
 func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 	pacer, train := &c.pacer, c.sample.trains[0]
-	interval, growth := train.sentAt-c.previous.sentAt, max(queueDelay-c.previousQueueDelay, 0)
-	carriedRate := int(linkShare * float64(train.sentBytes-c.previous.sentBytes) / (interval + growth).Seconds())
+	interval, growth, usedRate := train.sentAt-c.previous.sentAt, max(queueDelay-c.previousQueueDelay, 0), train.computeRateSince(c.previous)
+	carriedRate := int(linkShare * usedRate * interval.Seconds() / (interval + growth).Seconds())
 	// A sender that is not busy shares the queue with others, and a lower rate would only delay its own bursts.
 	// A single delay may be this process's wait for a core, whereas the queue of a slow link returns after the pause.
 	minRate := min(pacer.bytesPerSecond, initialSendBytesPerSecond)
-	if c.hasRecurringQueue && float64(train.sentBytes-c.previous.sentBytes) > busyShare*float64(minRate)*interval.Seconds() {
+	if c.hasRecurringQueue && usedRate > busyShare*float64(minRate) {
 		minRate = minSendBytesPerSecond
 	}
 	if queueDelay > maxPause/2 {
@@ -259,9 +276,12 @@ func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 	pause := queueDelay + time.Duration(float64(growth)*float64(now-train.sentAt)/float64(interval))
 	// Jitter that keeps packets in order looks the same, and only a long train tells it from a queue.
 	c.sample.jitter = max(c.sample.jitter, min(queueDelay, maxPause))
-	c.undrainedRate, pacer.pausedUntil = pacer.bytesPerSecond, now+min(pause, maxPause)
+	pacer.pausedUntil = now + min(pause, maxPause)
 	c.pulseDue, c.pulseInterval = pacer.pausedUntil+minPulseInterval, minPulseInterval
-	pacer.setRate(max(min(carriedRate, pacer.bytesPerSecond), pacer.bytesPerSecond/2, minRate), now)
+	if c.hasRecurringQueue || c.previousQueueDelay >= maxQueueDelay/2 {
+		c.pulseDue = pacer.pausedUntil + congestedPulseInterval
+	}
+	pacer.setRate(max(min(carriedRate, pacer.bytesPerSecond), min(int(usedRate), pacer.bytesPerSecond)/2, minRate), now)
 }
 
 // evaluatePulse raises the rate to what the pulse has proved.
