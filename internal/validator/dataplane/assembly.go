@@ -16,6 +16,13 @@ const (
 	stateFailed
 )
 
+// shardOrigin tells who sent the shard at index.
+type shardOrigin struct {
+	// relay serves repairs. A sibling that only passed the shard on would lack the same others as this validator.
+	relay, lastHop *peer
+	index          int
+}
+
 // assembly is one broadcast with a valid signature.
 type assembly struct {
 	erasure.Header
@@ -28,8 +35,8 @@ type assembly struct {
 	senderRate float64
 
 	held, relayed, passed erasure.IndexSet
-	// holders relayed the held shards. A sibling that only passed one on would lack the same others as this validator.
-	holders []*peer
+	// origins has one element for each held shard, in the order of arrival.
+	origins []shardOrigin
 	job     *ValidateBatch
 
 	arrivals

@@ -22,6 +22,8 @@ const busyMaintenanceInterval, idleMaintenanceInterval = 50 * time.Millisecond, 
 type Codeword interface {
 	Verify(shard *erasure.Shard) bool
 	Add(shard *erasure.Shard) bool
+	AddDeferred(shard *erasure.Shard) bool
+	ProveShard(index int) bool
 	GetShard(index int) erasure.Shard
 }
 

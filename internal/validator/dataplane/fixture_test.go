@@ -3,6 +3,7 @@ package dataplane_test
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -67,6 +68,12 @@ func newFixture(t testing.TB) *fixture {
 		Head: dataplane.BlockApplied{RoundInterval: roundInterval, NextLimits: testLimits}, Random: rand.New(rand.NewPCG(1, 2)),
 	}, 0)}
 	f.decoder.ParseTransaction = func(encoded []byte) (*dataplane.Transaction, error) { return newTransaction(encoded), nil }
+	f.handleEvent(dataplane.ValidatorsChanged{Snapshot: newSnapshot(), IsMember: true})
+	return f
+}
+
+// newSnapshot has one validator for each firm.
+func newSnapshot() *protocol.Snapshot {
 	snapshot := new(protocol.Snapshot)
 	for index, key := range signingKeys {
 		snapshot.Validators = append(snapshot.Validators, protocol.Validator{
@@ -74,8 +81,7 @@ func newFixture(t testing.TB) *fixture {
 			Keys: protocol.ValidatorKeys{Signing: protocol.PublicKey(key.Public().(ed25519.PublicKey))},
 		})
 	}
-	f.handleEvent(dataplane.ValidatorsChanged{Snapshot: snapshot, IsMember: true})
-	return f
+	return snapshot
 }
 
 func describeBatch(payload []byte) *dataplane.Batch {
@@ -133,9 +139,9 @@ func (f *fixture) handleEvent(event dataplane.Event) {
 }
 
 func validateBatch(job *dataplane.ValidateBatch) dataplane.BatchValidated {
-	payload, err := job.Codeword.(*erasure.Codeword).Decode()
+	payload, err := job.Codeword.(*erasure.Codeword).Decode(nil)
 	if err != nil {
-		return dataplane.BatchValidated{Job: job, Err: dataplane.ErrInvalidBatch}
+		return dataplane.BatchValidated{Job: job, Err: errors.Join(dataplane.ErrInvalidBatch, err)}
 	}
 	return dataplane.BatchValidated{Job: job, Batch: describeBatch(payload), HasNewTransfer: true}
 }

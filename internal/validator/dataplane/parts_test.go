@@ -83,7 +83,9 @@ func openTestCodeword(_ *protocol.Validator, shard *erasure.Shard) Codeword {
 
 func (testCodeword) Verify(*erasure.Shard) bool { return true }
 
-func (testCodeword) Add(*erasure.Shard) bool { return true }
+func (testCodeword) Add(*erasure.Shard) bool         { return true }
+func (testCodeword) AddDeferred(*erasure.Shard) bool { return true }
+func (testCodeword) ProveShard(int) bool             { return true }
 
 func (c testCodeword) GetShard(index int) erasure.Shard {
 	return erasure.Shard{Header: c.Header, Index: index}

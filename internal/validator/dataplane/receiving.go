@@ -1,9 +1,11 @@
 package dataplane
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -11,6 +13,10 @@ import (
 
 func (c *Core) handleValidatedBatch(event BatchValidated) {
 	c.freeWorkerCount++
+	if invalid, isInvalid := errors.AsType[*erasure.InvalidShardsError](event.Err); isInvalid {
+		c.reception.resumeCollecting(event.Job.assembly, &invalid.Indexes)
+		return
+	}
 	if isSenderFault(event.Err) {
 		c.counters.InvalidBatches++
 	}

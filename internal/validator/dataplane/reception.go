@@ -110,9 +110,8 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 	isRepairReply := shouldStore && a.repairCount > 0 && message.Kind == KindRepaired && !r.sites.isSibling(from)
 	shouldPass := (message.Hop == HopIntoSite || isRepairReply) && a.state != stateReleased && !a.passed.Has(shard.Index)
 	shouldPass = shouldPass && (isRepairReply || r.admitPass(from, shard.ComputeEncodedBytes()))
-	if shouldStore && !a.codeword.Add(shard) || (shouldRelay || shouldPass) && !shouldStore && !a.codeword.Verify(shard) {
-		r.limits.recordInvalidShard(from)
-		r.sites.monitor.RecordInvalidShard(r.now, from.id)
+	if shouldStore && !r.addShard(a, from, message) || (shouldRelay || shouldPass) && !shouldStore && !a.codeword.Verify(shard) {
+		r.recordInvalidShard(from)
 		return
 	}
 	if shouldRelay {
@@ -123,7 +122,7 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 		r.sites.passShard(from, message)
 	}
 	if shouldStore {
-		r.storeShard(a, relay, shard.Index)
+		r.storeShard(a, shardOrigin{relay: relay, lastHop: from, index: shard.Index})
 	}
 	// A shard that was not needed is not verified: a relay that holds the batch could compute any of them.
 	if a.outbound != nil {
@@ -166,11 +165,38 @@ func (r *reception) findRelay(from *peer, message *ShardMessage) *peer {
 	return r.findPeer(message.Relay)
 }
 
-// storeShard follows Codeword.Add.
-func (r *reception) storeShard(a *assembly, relay *peer, index int) {
-	a.held.Add(index)
-	a.holders = append(a.holders, relay)
-	if len(a.holders) < a.CountDataShards() {
+// addShard does not repeat the check of a distributor, because decoding authenticates the whole payload. Such a shard is never sent on unchecked.
+func (r *reception) addShard(a *assembly, from *peer, message *ShardMessage) bool {
+	if message.Hop == HopWithinSite && r.sites.monitor.PassesValidShards(from.id) {
+		return a.codeword.AddDeferred(&message.Shard)
+	}
+	return a.codeword.Add(&message.Shard)
+}
+
+func (r *reception) recordInvalidShard(from *peer) {
+	r.limits.recordInvalidShard(from)
+	r.sites.monitor.RecordInvalidShard(r.now, from.id)
+}
+
+// resumeCollecting follows a decoding that has dropped the shards at invalidIndexes. Their distributors are at fault, and not the sender.
+func (r *reception) resumeCollecting(a *assembly, invalidIndexes *erasure.IndexSet) {
+	a.origins = slices.DeleteFunc(a.origins, func(origin shardOrigin) bool {
+		if !invalidIndexes.Has(origin.index) {
+			return false
+		}
+		a.held.Remove(origin.index)
+		r.recordInvalidShard(origin.lastHop)
+		return true
+	})
+	a.state, a.job = stateCollecting, nil
+	r.senders.obtain(a.sender.id).collectingBytes += a.Length
+}
+
+// storeShard follows addShard.
+func (r *reception) storeShard(a *assembly, origin shardOrigin) {
+	a.held.Add(origin.index)
+	a.origins = append(a.origins, origin)
+	if len(a.origins) < a.CountDataShards() {
 		return
 	}
 	a.state, a.job = stateValidating, &ValidateBatch{Codeword: a.codeword, HashPrefix: a.HashPrefix, assembly: a}
@@ -214,7 +240,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		state.retiredSequence = 0
 	}
 	a := r.addAssembly(&shard.Header, report, sender, codeword)
-	a.holders = make([]*peer, 0, a.CountDataShards())
+	a.origins = make([]shardOrigin, 0, a.CountDataShards())
 	// Any validator that has seen a header can claim its prefix.
 	if first := r.unfinished[a.HashPrefix]; first == nil || first.sender == sender {
 		r.unfinished[a.HashPrefix] = a
@@ -296,7 +322,7 @@ func (r *reception) expedite(hashPrefix uint64) time.Duration {
 	}
 	// A proposal takes one hop and a batch two, so the last shards are often still on their way.
 	a.isRequired = true
-	if 2*len(a.holders) > a.CountDataShards() {
+	if 2*len(a.origins) > a.CountDataShards() {
 		return r.stretchTimeout(r.conditions.spread/2 + r.capacity.getBaseDelay())
 	}
 	return r.stretchTimeout(r.conditions.spread/2 + busyMaintenanceInterval)
@@ -333,7 +359,7 @@ func (r *reception) finishAssembly(a *assembly, state assemblyState) {
 	if a.state == stateCollecting {
 		r.senders.obtain(a.sender.id).collectingBytes -= a.Length
 	}
-	a.state, a.holders, a.job = state, nil, nil
+	a.state, a.origins, a.job = state, nil, nil
 	if state != stateComplete {
 		a.codeword = nil
 	}

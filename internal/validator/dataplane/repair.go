@@ -55,24 +55,30 @@ func (r *reception) computeRepairTime(a *assembly) time.Duration {
 // have no shard at all, or none from a peer with the whole batch.
 func (r *reception) offerShard(to *peer, id erasure.ID) {
 	if a := r.byID[id]; a != nil && a.state == stateComplete && !r.hasStuckBroadcast(a.sender) && r.now >= r.computeRepairTime(a) {
-		r.sendMessage(to, &ShardMessage{Kind: KindRepaired, Shard: a.codeword.GetShard(r.random.IntN(a.CountDataShards()))})
+		r.sendRepair(to, a, r.random.IntN(a.CountDataShards()))
+	}
+}
+
+func (r *reception) sendRepair(to *peer, a *assembly, index int) {
+	if a.codeword.ProveShard(index) {
+		r.sendMessage(to, &ShardMessage{Kind: KindRepaired, Shard: a.codeword.GetShard(index)})
 	}
 }
 
 // requestRepair pulls the missing data shards of an overdue broadcast from two peers that sent some of it. It asks
 // only for what was lost, with exponential backoff, so the receiver still gets about one copy.
 func (r *reception) requestRepair(a *assembly) {
-	if len(a.holders) == 0 || r.now < r.computeRepairTime(a) {
+	if len(a.origins) == 0 || r.now < r.computeRepairTime(a) {
 		return
 	}
 	// A request and its reply take two of the base delay's three hops.
 	if r.now-a.lastRepairTime < r.stretchTimeout(max(r.conditions.computeRepairDelay(), r.capacity.getBaseDelay()*2/3))<<a.repairCount/2 {
 		return
 	}
-	first, second := a.holders[r.random.IntN(len(a.holders))], a.holders[r.random.IntN(len(a.holders))]
-	// The latest holder has often answered the previous request, so it has the whole batch.
+	first, second := a.origins[r.random.IntN(len(a.origins))].relay, a.origins[r.random.IntN(len(a.origins))].relay
+	// The latest relay has often answered the previous request, so it has the whole batch.
 	if a.repairCount > 0 {
-		first = a.holders[len(a.holders)-1]
+		first = a.origins[len(a.origins)-1].relay
 	}
 	// If no relay completed the broadcast, only the sender has all shards.
 	if a.repairCount > 0 && r.random.IntN(len(r.current)) < senderRepairFanIn {
@@ -83,7 +89,7 @@ func (r *reception) requestRepair(a *assembly) {
 
 	var indexes [2]erasure.IndexSet
 	dataCount := a.CountDataShards()
-	deficit := dataCount - len(a.holders)
+	deficit := dataCount - len(a.origins)
 	// A peer that is still collecting has only some shards, so each attempt starts at another index.
 	for index, count := r.random.IntN(dataCount), 0; count < deficit; index = (index + 1) % dataCount {
 		if a.held.Has(index) {
@@ -115,6 +121,6 @@ func (r *reception) handleRepairRequest(from *peer, request *RepairRequest) {
 		if !r.takeTokens(r.servedBytes.obtain(from.firm.id), bytesPerSecond, max(bytesPerSecond, 2*maxBatchBytes), a.ComputeShardBytes()) {
 			return
 		}
-		r.sendMessage(from, &ShardMessage{Kind: KindRepaired, Shard: a.codeword.GetShard(index)})
+		r.sendRepair(from, a, index)
 	}
 }

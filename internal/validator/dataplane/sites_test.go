@@ -29,8 +29,10 @@ const (
 // markedCodeword rejects a shard that has a proof.
 type markedCodeword struct{ erasure.Header }
 
-func (markedCodeword) Verify(shard *erasure.Shard) bool { return len(shard.Proof) == 0 }
-func (c markedCodeword) Add(shard *erasure.Shard) bool  { return c.Verify(shard) }
+func (markedCodeword) Verify(shard *erasure.Shard) bool        { return len(shard.Proof) == 0 }
+func (c markedCodeword) Add(shard *erasure.Shard) bool         { return c.Verify(shard) }
+func (c markedCodeword) AddDeferred(shard *erasure.Shard) bool { return c.Verify(shard) }
+func (markedCodeword) ProveShard(int) bool                     { return true }
 func (c markedCodeword) GetShard(index int) erasure.Shard {
 	return erasure.Shard{Header: c.Header, Index: index}
 }

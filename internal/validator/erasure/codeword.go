@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/klauspost/reedsolomon"
-
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -15,29 +13,23 @@ import (
 // ErrNotCodeword reports signed shards that are not the encoding of one payload.
 var ErrNotCodeword = errors.New("shards under one Merkle root are not one codeword")
 
-// dataCountStep is the multiple to which all-zero shards, which are never sent, pad the data shards.
-// With the parity count rounded to a power of two, 64 encoders serve every shape.
-const dataCountStep = 16
-
-var (
-	encoders  sync.Map // [2]int{data count, parity count} to reedsolomon.Encoder
-	zeroShard [maxShardBytes]byte
-	// scratchBuffers hold *[]byte for parity shards that the codec produces and no one retains.
-	scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
-)
-
-// Codeword is the shards under one signed Merkle root. Verify and Decode may run concurrently with Decode.
+// Codeword is the shards under one signed Merkle root. It is safe for concurrent use, and only Verify never waits for Decode.
 type Codeword struct {
 	Header
 	network protocol.Network
 	root    node
-	held    IndexSet
-	tree    merkleTree
-	data    []byte // the payload, padded to a whole number of shards
-	parity  []byte
 
-	decodeOnce sync.Once
-	decodeErr  error
+	mutex sync.Mutex
+	// verified is the part of held that is known to be under root. The tree has its leaves and their proofs.
+	held, verified IndexSet
+	tree           merkleTree
+	data           []byte // the payload, padded to a whole number of shards
+	// auxiliary has the parity shards. In a received codeword the proofs of the deferred shards follow, and it is nil once isDecoded.
+	auxiliary *[]byte
+	isDecoded bool
+	decodeErr error
+	// isTreeComputed reports that computeTree has run, and isCodeword that it gave root.
+	isTreeComputed, isCodeword bool
 }
 
 // Encode returns the codeword of payload, and sets the Length and Signature of header. The codeword shares the
@@ -47,14 +39,11 @@ func Encode(network protocol.Network, header Header, payload []byte, signer cryp
 		return nil, fmt.Errorf("payload has %d bytes, expected 1 to %d", len(payload), MaxPayloadBytes)
 	}
 	header.Length = len(payload)
-	c := &Codeword{Header: header, network: network}
-	c.allocateBuffers(payload)
-	for index := range c.CountDataShards() {
-		c.held.Add(index)
-		c.tree.setLeaf(index, hashLeaf(network, &c.Header, index, c.getData(index)))
-	}
+	c := &Codeword{Header: header, network: network, isDecoded: true, isTreeComputed: true, isCodeword: true}
+	c.allocateData(payload)
+	c.auxiliary = new(make([]byte, c.countParityBytes()))
 	var err error
-	if c.root, err = c.computeMissingShards(); err != nil {
+	if c.root, err = c.computeTree(); err != nil {
 		return nil, err
 	}
 	c.Signature, err = protocol.SignDigest(signer, c.computeDigest(network, c.root))
@@ -71,11 +60,14 @@ func Open(network protocol.Network, key protocol.PublicKey, shard *Shard) *Codew
 	return &Codeword{Header: shard.Header, network: network, root: root}
 }
 
-func (c *Codeword) allocateBuffers(payload []byte) {
-	dataCount, shardBytes := c.CountDataShards(), c.ComputeShardBytes()
+func (c *Codeword) countParityBytes() int {
+	return (c.ShardCount - c.CountDataShards()) * c.ComputeShardBytes()
+}
+
+func (c *Codeword) allocateData(payload []byte) {
 	c.tree = newMerkleTree(c.ShardCount)
-	c.data = append(payload, make([]byte, dataCount*shardBytes-len(payload))...)
-	c.parity = make([]byte, (c.ShardCount-dataCount)*shardBytes)
+	c.tree[1] = c.root
+	c.data = append(payload, make([]byte, c.CountDataShards()*c.ComputeShardBytes()-len(payload))...)
 }
 
 // Verify reports whether shard, which has the codeword's header, is under its root.
@@ -83,122 +75,113 @@ func (c *Codeword) Verify(shard *Shard) bool {
 	return shard.computeRoot(c.network, hashLeaf(c.network, &c.Header, shard.Index, shard.Data)) == c.root
 }
 
-// Add stores shard if Verify accepts it, and reports that.
-func (c *Codeword) Add(shard *Shard) bool {
-	if c.tree == nil {
-		c.allocateBuffers(nil)
-		c.tree[1] = c.root
+// Add stores shard, which is not held, if Verify accepts it, and reports that.
+func (c *Codeword) Add(shard *Shard) bool { return c.addShard(shard, false) }
+
+// AddDeferred is Add for a shard that another validator has verified. It leaves the check to Decode, and so returns true.
+func (c *Codeword) AddDeferred(shard *Shard) bool { return c.addShard(shard, true) }
+
+func (c *Codeword) addShard(shard *Shard, isDeferred bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDecoded {
+		return isDeferred || c.Verify(shard)
 	}
-	if !c.tree.addPath(c.network, shard) {
+	if c.tree == nil {
+		c.allocateData(nil)
+		c.auxiliary = acquireBuffer(c.countParityBytes() + c.ShardCount*c.countProofBytes())
+	}
+	switch {
+	case isDeferred:
+		copy(c.getDeferredProof(shard.Index), shard.Proof)
+	case c.tree.addPath(c.network, shard):
+		c.verified.Add(shard.Index)
+	default:
 		return false
 	}
 	copy(c.getData(shard.Index), shard.Data)
 	c.held.Add(shard.Index)
+	c.decodeErr = nil
 	return true
 }
 
-// Decode returns the payload, which the caller must not modify, or ErrNotCodeword. It needs CountDataShards
-// shards, and every such subset gives the same result. Afterwards only the data shards are held.
-func (c *Codeword) Decode() ([]byte, error) {
-	c.decodeOnce.Do(func() {
-		var root node
-		if root, c.decodeErr = c.computeMissingShards(); c.decodeErr == nil && root != c.root {
-			c.decodeErr = ErrNotCodeword
+// verifyHeldShard reports whether the shard at index is held and under the root. It needs auxiliary.
+func (c *Codeword) verifyHeldShard(index int) bool {
+	if c.held.Has(index) && !c.verified.Has(index) {
+		if c.tree.addPath(c.network, &Shard{Header: c.Header, Index: index, Proof: c.getDeferredProof(index), Data: c.getData(index)}) {
+			c.verified.Add(index)
 		}
-		c.parity = nil
-	})
-	if c.decodeErr != nil {
-		return nil, c.decodeErr
 	}
-	return c.data[:c.Length:c.Length], nil
+	return c.verified.Has(index)
 }
 
-// GetShard returns any shard after Encode, and a data shard after Decode.
+// ProveShard reports whether GetShard returns a valid shard for index, which is that of a data shard. After Decode, its
+// first call may encode and hash the whole payload.
+func (c *Codeword) ProveShard(index int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDecoded {
+		return c.checkCodeword() == nil
+	}
+	return c.verifyHeldShard(index)
+}
+
+// GetShard returns any shard after Encode, and otherwise one that ProveShard has just accepted.
 func (c *Codeword) GetShard(index int) Shard {
-	proof := c.tree.appendProof(make([]byte, 0, computeTreeDepth(c.ShardCount)*nodeBytes), index)
-	return Shard{Header: c.Header, Index: index, Proof: proof, Data: c.getData(index)}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return Shard{Header: c.Header, Index: index, Proof: c.tree.appendProof(make([]byte, 0, c.countProofBytes()), index), Data: c.getData(index)}
 }
 
 func (c *Codeword) getData(index int) []byte {
 	buffer, shardBytes := c.data, c.ComputeShardBytes()
 	if dataCount := c.CountDataShards(); index >= dataCount {
-		buffer, index = c.parity, index-dataCount
+		buffer, index = *c.auxiliary, index-dataCount
 	}
-	return buffer[index*shardBytes : (index+1)*shardBytes : (index+1)*shardBytes]
+	return getShardData(buffer, index, shardBytes)
 }
 
-func getEncoder(dataCount, parityCount int) (reedsolomon.Encoder, error) {
-	key := [2]int{dataCount, parityCount}
-	if encoder, isCached := encoders.Load(key); isCached {
-		return encoder.(reedsolomon.Encoder), nil
-	}
-	// The inversion cache would grow with every loss pattern.
-	encoder, err := reedsolomon.New(dataCount, parityCount, reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false),
-		reedsolomon.WithWorkAllocator(sharedWorkAllocator))
-	if err != nil {
-		return nil, fmt.Errorf("create a Reed-Solomon encoder for %d+%d shards: %w", dataCount, parityCount, err)
-	}
-	encoders.Store(key, encoder)
-	return encoder, nil
+func (c *Codeword) getDeferredProof(index int) []byte {
+	return (*c.auxiliary)[c.countParityBytes()+index*c.countProofBytes():][:c.countProofBytes()]
 }
 
-// computeMissingShards computes all other shards from the held ones, fills the tree and returns its root.
+// computeTree fills the tree from the data shards, and returns its root. It keeps the parity if auxiliary is not nil.
 // Parity is always recomputed, so the root equals the signed one exactly if the signed shards are one codeword.
-func (c *Codeword) computeMissingShards() (node, error) {
-	dataCount, shardBytes := c.CountDataShards(), c.ComputeShardBytes()
-	parityCount := c.ShardCount - dataCount
-	paddedDataCount := (dataCount + dataCountStep - 1) / dataCountStep * dataCountStep
-	paddedParityCount := 1 << computeTreeDepth(parityCount)
-	encoder, err := getEncoder(paddedDataCount, paddedParityCount)
+func (c *Codeword) computeTree() (node, error) {
+	dataCount := c.CountDataShards()
+	code, err := getCode(dataCount, c.ShardCount-dataCount)
 	if err != nil {
 		return node{}, err
 	}
-	shards := make([][]byte, paddedDataCount+paddedParityCount)
-	dataShards, parityShards := shards[:paddedDataCount], shards[paddedDataCount:]
-	isDataMissing := false
-	for index := range dataShards {
-		switch {
-		case index >= dataCount:
-			dataShards[index] = zeroShard[:shardBytes:shardBytes]
-		case c.held.Has(index):
-			dataShards[index] = c.getData(index)
-		default:
-			// The codec reconstructs into the capacity of an empty shard.
-			dataShards[index], isDataMissing = c.getData(index)[:0], true
-		}
-	}
-	if isDataMissing {
-		for index := range parityCount {
-			if c.held.Has(dataCount + index) {
-				parityShards[index] = c.getData(dataCount + index)
-			}
-		}
-		if err := encoder.ReconstructData(shards); err != nil {
-			return node{}, fmt.Errorf("reconstruct %d data shards: %w", dataCount, err)
-		}
-	}
-
-	scratch := scratchBuffers.Get().(*[]byte)
-	defer scratchBuffers.Put(scratch)
-	if length := (paddedParityCount - parityCount) * shardBytes; len(*scratch) < length {
-		*scratch = make([]byte, length)
-	}
-	for index := range parityShards {
-		if index < parityCount {
-			parityShards[index] = c.getData(dataCount + index)
-		} else {
-			parityShards[index] = (*scratch)[(index-parityCount)*shardBytes:][:shardBytes]
-		}
-	}
-	if err := encoder.Encode(shards); err != nil {
-		return node{}, fmt.Errorf("encode %d parity shards: %w", parityCount, err)
-	}
-	for index := range c.ShardCount {
-		if index >= dataCount || !c.held.Has(index) {
+	for index := range dataCount {
+		if !c.verified.Has(index) {
 			c.tree.setLeaf(index, hashLeaf(c.network, &c.Header, index, c.getData(index)))
 		}
 	}
+	err = code.encodeParity(c.data, c.ComputeShardBytes(), func(parity [][]byte) {
+		for index := dataCount; index < c.ShardCount; index++ {
+			c.tree.setLeaf(index, hashLeaf(c.network, &c.Header, index, parity[index-dataCount]))
+			if c.auxiliary != nil {
+				copy(c.getData(index), parity[index-dataCount])
+			}
+		}
+	})
 	// The last shard's proof can hold an unused leaf, so the verdict would depend on the subset.
 	clear(c.tree[len(c.tree)/2+c.ShardCount:])
-	return c.tree.computeRoot(c.network, c.ID), nil
+	return c.tree.computeRoot(c.network, c.ID), err
+}
+
+// checkCodeword returns ErrNotCodeword unless the encoding of data has the signed root.
+func (c *Codeword) checkCodeword() error {
+	if !c.isTreeComputed {
+		root, err := c.computeTree()
+		if err != nil {
+			return err
+		}
+		c.isTreeComputed, c.isCodeword = true, root == c.root
+	}
+	if !c.isCodeword {
+		return ErrNotCodeword
+	}
+	return nil
 }

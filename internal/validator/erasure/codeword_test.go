@@ -49,7 +49,7 @@ func decodeRandomSubset(t *testing.T, sent *Codeword, random *rand.Rand) ([]byte
 			t.Fatalf("shard %d was refused", index)
 		}
 	}
-	return received.Decode()
+	return received.Decode(nil)
 }
 
 func TestAnySufficientSubsetDecodes(t *testing.T) {
@@ -127,23 +127,6 @@ func TestAlteredProofIsRefusedWhicheverNodesAreStored(t *testing.T) {
 		}
 		if !received.Add(transmitShard(t, sent, index)) {
 			t.Fatalf("genuine shard %d was refused", index)
-		}
-	}
-}
-
-// BenchmarkAdd receives the shards of a full batch in random order.
-func BenchmarkAdd(b *testing.B) {
-	sent := encodeTestPayload(b, generatePayload(128<<10), 40)
-	var shards []Shard
-	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(sent.ShardCount)[:sent.CountDataShards()] {
-		shards = append(shards, sent.GetShard(index))
-	}
-	for b.Loop() {
-		received := &Codeword{Header: sent.Header, network: testNetwork, root: sent.root}
-		for index := range shards {
-			if !received.Add(&shards[index]) {
-				b.Fatalf("shard %d was refused", shards[index].Index)
-			}
 		}
 	}
 }

@@ -39,6 +39,8 @@ func hashLeaf(network protocol.Network, h *Header, index int, data []byte) node 
 
 func (t merkleTree) setLeaf(index int, leaf node) { t[len(t)/2+index] = leaf }
 
+func (t merkleTree) getLeaf(index int) node { return t[len(t)/2+index] }
+
 // computeRoot fills the inner nodes from the leaves.
 func (t merkleTree) computeRoot(network protocol.Network, id ID) node {
 	for position := len(t)/2 - 1; position >= 1; position-- {

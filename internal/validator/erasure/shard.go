@@ -65,9 +65,11 @@ func (h *Header) ComputeShardBytes() int {
 	return (h.Length + unit - 1) / unit * shardAlignment
 }
 
+func (h *Header) countProofBytes() int { return computeTreeDepth(h.ShardCount) * nodeBytes }
+
 // ComputeEncodedBytes returns the length of each shard's encoding.
 func (h *Header) ComputeEncodedBytes() int {
-	return shardPrefixBytes + computeTreeDepth(h.ShardCount)*nodeBytes + h.ComputeShardBytes()
+	return shardPrefixBytes + h.countProofBytes() + h.ComputeShardBytes()
 }
 
 func (h *Header) appendSignedFields(buffer []byte) []byte {
@@ -130,6 +132,9 @@ type IndexSet [32]byte
 
 // Add adds index, which is below 256.
 func (s *IndexSet) Add(index int) { s[index/8] |= 1 << (index % 8) }
+
+// Remove removes index, which is below 256.
+func (s *IndexSet) Remove(index int) { s[index/8] &^= 1 << (index % 8) }
 
 // Has reports whether index is in the set.
 func (s *IndexSet) Has(index int) bool { return s[index/8]&(1<<(index%8)) != 0 }

@@ -27,12 +27,12 @@ func TestOverlappingWorkBuffersGiveTheCodecsOwnResults(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			encoder, err := getEncoder(dataCount, parityCount)
-			if err != nil || reference.Encode(expected) != nil || encoder.Encode(actual) != nil {
+			code, err := getCode(dataCount, parityCount)
+			if err != nil || reference.Encode(expected) != nil || code.encoder.Encode(actual) != nil {
 				t.Fatalf("cannot encode %d+%d shards: %v", dataCount, parityCount, err)
 			}
 			clear(actual[:min(dataCount, parityCount)])
-			if err := encoder.ReconstructData(actual); err != nil || !slices.EqualFunc(actual, expected, bytes.Equal) {
+			if err := code.encoder.ReconstructData(actual); err != nil || !slices.EqualFunc(actual, expected, bytes.Equal) {
 				t.Fatalf("%d+%d shards differ from those of the default allocator; error: %v", dataCount, parityCount, err)
 			}
 		}

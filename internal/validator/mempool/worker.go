@@ -131,8 +131,7 @@ func listReplacements(queued []dataplane.QueuedTransaction, batch *protocol.Batc
 }
 
 func (p *Pool) encodeBatch(job *dataplane.BuildBatch, bodies []*protocol.Transaction) (*protocol.Batch, *erasure.Codeword, error) {
-	payload, encoded := encodePayload(bodies, p.getHintBytes() > 0)
-	batch, err := protocol.ParseBatch(p.network, encoded)
+	payload, batch, err := encodePayload(p.network, bodies, p.getHintBytes() > 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -143,18 +142,6 @@ func (p *Pool) encodeBatch(job *dataplane.BuildBatch, bodies []*protocol.Transac
 		return nil, nil, err
 	}
 	return batch, codeword, p.config.Ledger.AddBatch(batch)
-}
-
-func (p *Pool) decodeBatch(job *dataplane.ValidateBatch) (*protocol.Batch, hintList, error) {
-	if job.Codeword == nil {
-		batch, err := protocol.ParseBatch(p.network, job.Encoded)
-		return batch, nil, err
-	}
-	payload, err := job.Codeword.(*erasure.Codeword).Decode()
-	if err != nil {
-		return nil, nil, err
-	}
-	return parsePayload(p.network, payload)
 }
 
 // checkedBatch has passed every check except that of its signatures.

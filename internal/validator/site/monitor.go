@@ -39,6 +39,7 @@ type siblingState struct {
 	// passedCount is that of the current window.
 	passedCount, failedWindows        int
 	suspectedUntil, suspicionDuration time.Duration
+	hasPassedInvalidShard             bool
 }
 
 // Monitor finds the siblings that are silent or remote, or that withhold, delay or damage shards. It uses only this
@@ -95,9 +96,19 @@ func (m *Monitor) RecordShard(distributor protocol.ValidatorID) {
 
 // RecordInvalidShard makes distributor a suspect, because it must verify what it passes on.
 func (m *Monitor) RecordInvalidShard(now time.Duration, distributor protocol.ValidatorID) {
-	if state := m.findSibling(distributor); state != nil && now >= state.suspectedUntil {
+	state := m.findSibling(distributor)
+	if state == nil {
+		return
+	}
+	if state.hasPassedInvalidShard = true; now >= state.suspectedUntil {
 		state.startSuspicion(now)
 	}
+}
+
+// PassesValidShards reports that distributor is a sibling that has never sent an invalid shard.
+func (m *Monitor) PassesValidShards(distributor protocol.ValidatorID) bool {
+	state := m.findSibling(distributor)
+	return state != nil && !state.hasPassedInvalidShard
 }
 
 func (s *siblingState) startSuspicion(now time.Duration) {
