@@ -28,7 +28,7 @@ type siteTracker struct {
 	slowCheckCounts map[protocol.ValidatorID]int
 }
 
-// runSites gives the data plane and catch-up the sites that the peers announce, until ctx ends.
+// runSites gives the data plane, the transport and catch-up the sites that the peers announce, until ctx ends.
 func (n *node) runSites(ctx context.Context) {
 	tracker := &siteTracker{node: n}
 	for isRunning := true; isRunning; isRunning = sleep(ctx, siteCheckInterval) {
@@ -88,13 +88,16 @@ func (t *siteTracker) measureSiblings() (hasNewVerdict bool) {
 
 func (t *siteTracker) publishSites() {
 	peers := slices.Clone(t.peers)
-	var distant []protocol.ValidatorID
+	var distant, siblings []protocol.ValidatorID
 	for index, peer := range peers {
 		peers[index].IsRemote = t.slowCheckCounts[peer.ID] >= remoteCheckCount
 		if t.isOfOwnFirm(peer.ID) && (peer.Site != t.config.Site || peers[index].IsRemote) {
 			distant = append(distant, peer.ID)
+		} else if t.isOfOwnFirm(peer.ID) && peer.Site != "" {
+			siblings = append(siblings, peer.ID)
 		}
 	}
 	t.pool.SetSites(dataplane.SitesChanged{Site: t.config.Site, Peers: peers})
+	t.transport.SetSiblings(siblings)
 	t.fetcher.SetDistantValidators(distant)
 }

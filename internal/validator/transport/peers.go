@@ -228,11 +228,7 @@ func (t *Transport) rebuildPeers() {
 	ringStart = min(ringStart, len(ring))
 	t.peersByID, t.ring = peersByID, slices.Concat(ring[ringStart:], ring[:ringStart])
 	t.peersByStake = slices.SortedStableFunc(slices.Values(t.ring), compareStakes)
-	weightedPeers := make([]WeightedPeer, len(t.ring))
-	for index, p := range t.ring {
-		weightedPeers[index] = WeightedPeer{ID: p.id, Weight: p.getWeight()}
-	}
-	t.scheduler.SetPeers(weightedPeers)
+	t.updateSchedulerPeers()
 	for _, p := range oldRing {
 		if t.findPeer(p.id) == nil {
 			t.endSessions(p)

@@ -120,19 +120,19 @@ func NewRateControl(prober Prober, fixedRate int, random *rand.Rand, logger *slo
 	}
 }
 
-// SetPeers replaces the peers, and retains the slice.
+// SetPeers replaces the peers behind the uplink, and retains the slice.
 func (c *RateControl) SetPeers(peers []WeightedPeer) {
 	c.peers, c.totalWeight = peers, 0
 	for _, candidate := range peers {
 		c.totalWeight += candidate.Weight
 	}
+	c.sample.peers = slices.DeleteFunc(c.sample.peers, func(known *samplePeer) bool {
+		return !slices.ContainsFunc(peers, func(candidate WeightedPeer) bool { return candidate.ID == known.id })
+	})
 }
 
 // GetRate returns the sustained sending rate, in bytes a second.
 func (c *RateControl) GetRate() int { return c.pacer.bytesPerSecond }
-
-// RecordPacket counts a sent packet with a UDP payload of length bytes.
-func (c *RateControl) RecordPacket(length int, now instant) { c.pacer.RecordPacket(length, now) }
 
 // advanceSampling starts or ends a sample, while consensusBytes and bulkBytes wait for the pacer. It sends no ping while the link is far from busy.
 func (c *RateControl) advanceSampling(consensusBytes, bulkBytes int, now instant) {

@@ -37,6 +37,8 @@ type survey struct {
 	startedAt, due         instant
 	lastMessageAt          instant
 	sweeps, recoverySweeps *rate.Limiter
+	// totalWeight is that of Transport.ring.
+	totalWeight float64
 	// quorumLostAt is when a third of the peers' stake was last unreachable.
 	quorumLostAt instant
 }
@@ -87,7 +89,7 @@ func (t *Transport) startSurvey(count int, now instant) {
 	if count == surveyPeerCount {
 		s.due += surveyInterval
 	}
-	spacing := t.scheduler.totalWeight / float64(count)
+	spacing := s.totalWeight / float64(count)
 	remaining := spacing * rand.Float64()
 	for _, p := range t.ring {
 		for remaining -= p.getWeight(); remaining < 0; remaining += spacing {
@@ -134,7 +136,7 @@ func (t *Transport) checkQuorum(now instant) {
 			unreachableWeight += p.getWeight()
 		}
 	}
-	if 3*unreachableWeight >= t.scheduler.totalWeight {
+	if 3*unreachableWeight >= t.survey.totalWeight {
 		t.survey.quorumLostAt = now
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 )
 
 const (
@@ -69,6 +70,9 @@ type Scheduler struct {
 	// heldPeers have Data that waits for releaseTime, and is not in readyBytes.
 	heldPeers   fifo[Recipient]
 	releaseTime instant
+	// siblings are on this validator's LAN. isForSibling means that the latest packet of TakePacket is for one, and is not recorded yet.
+	siblings     []Recipient
+	isForSibling bool
 	// turnPackets counts the packets of the first of each channel's readyPeers in its current turn.
 	turnPackets [queueCount]int
 	// dataLeadBytes is what Data has sent more than Fetch, within one datagram either way.
@@ -92,7 +96,7 @@ func (s *Scheduler) GetQueueDrops(channel Channel) uint64 { return s.stats[chann
 
 // AdvanceRateControl is due whenever the sender wakes, before the packets of the Driver and of TakePacket.
 func (s *Scheduler) AdvanceRateControl(now instant) {
-	s.advanceSampling(s.readyBytes[Consensus], s.readyBytes[Data]+s.readyBytes[Fetch], now)
+	s.advanceSampling(s.countUplinkBytes(Consensus), s.countUplinkBytes(Data)+s.countUplinkBytes(Fetch), now)
 }
 
 // ExpediteMulticast follows each Enqueue of a message for recipientCount chosen peers. With many, it is itself a long broadcast.
@@ -134,12 +138,14 @@ func (s *Scheduler) TakePacket(now instant) (recipient Recipient, frames []Outbo
 			s.AdvanceRateControl(now)
 			return nil, nil, s.getReleaseDeadline()
 		}
-		if s.pacer.GetReadyTime(channel, MaxDatagram) > now {
+		if s.pacer.GetReadyTime(channel, MaxDatagram) <= now {
+			recipient = s.serveTurn(channel, now)
+		} else if recipient = s.serveSibling(now); recipient == nil {
 			s.AdvanceRateControl(now)
-			return nil, nil, s.pacer.GetReadyTime(channel, s.getQuantumBytes())
+			return nil, nil, min(s.pacer.GetReadyTime(channel, s.getQuantumBytes()), s.getSiblingDeadline(now))
 		}
-		recipient = s.serveTurn(channel, now)
 	}
+	s.isForSibling = slices.Contains(s.siblings, recipient)
 	return recipient, s.frames, now
 }
 

@@ -130,6 +130,7 @@ type Transport struct {
 	ring []*peer
 	// peersByStake holds them by descending stake, and otherwise in ring order.
 	peersByStake []*peer
+	siblingIDs   []protocol.ValidatorID
 
 	outbound
 	maintenance
