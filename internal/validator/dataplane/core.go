@@ -121,7 +121,8 @@ func (c *Core) handleValidators(event ValidatorsChanged) {
 }
 
 func (c *Core) handleTick(event Tick) {
-	c.capacity.setLinkRate(event.LinkRate)
+	// The members of a site share its relaying, and the transport does not count what they pass to each other.
+	c.capacity.setLinkRate(event.LinkRate * float64(1+len(c.sites.siblings)))
 	c.recordTimerDelay(event.Delay)
 	if c.now >= c.getMaintenanceTime() {
 		c.maintainParts()
