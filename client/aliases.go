@@ -66,6 +66,7 @@ type (
 
 // The constants of the API, which package wire documents.
 const (
+	CodeArchived             = wire.CodeArchived
 	CodeBehindMinHeight      = wire.CodeBehindMinHeight
 	CodeBodyTooLarge         = wire.CodeBodyTooLarge
 	CodeCatchingUp           = wire.CodeCatchingUp
@@ -120,6 +121,7 @@ const (
 	PreferAllValid           = wire.PreferAllValid
 	PreferCertification      = wire.PreferCertification
 	PreferProofs             = wire.PreferProofs
+	PreferRecent             = wire.PreferRecent
 	PreferResults            = wire.PreferResults
 	ResourceAccountRanges    = wire.ResourceAccountRanges
 	ResourceAgentLimit       = wire.ResourceAgentLimit

@@ -203,8 +203,13 @@ func (b *idleTimeoutBody) Read(buffer []byte) (int, error) {
 }
 
 func (r *read) send(ctx context.Context, endpoint *Endpoint) (*http.Response, error) {
-	if r.body == nil {
-		return endpoint.get(ctx, r.path, r.query, r.mediaType)
+	header := http.Header{"Accept": {r.mediaType}}
+	if r.body != nil {
+		header.Set("Content-Type", MediaTypeJSON)
+		return endpoint.send(ctx, http.MethodPost, r.path, r.query, header, bytes.NewReader(r.body))
 	}
-	return endpoint.send(ctx, http.MethodPost, r.path, r.query, http.Header{"Accept": {r.mediaType}, "Content-Type": {MediaTypeJSON}}, bytes.NewReader(r.body))
+	if isRecentOnly(ctx) {
+		header.Set("Prefer", PreferRecent)
+	}
+	return endpoint.send(ctx, http.MethodGet, r.path, r.query, header, nil)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -33,7 +34,8 @@ func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids 
 }
 
 // SearchTransfers returns, for up to MaxSearchIDs IDs, the records of firm and those of the settled transfers of any other
-// firm to it. An omitted one may get a position later. Another firm's validator gives CodeForbidden.
+// firm to it. Those of firm can be StatusPending, unless GetTransfer would give StatusExpired.
+// An omitted one may get a position later. Another firm's validator gives CodeForbidden.
 func (c *Client) SearchTransfers(ctx context.Context, firm protocol.FirmID, ids []protocol.TransferID) (*LookupResponse, error) {
 	texts := make([]string, len(ids))
 	for index, id := range ids {
@@ -44,6 +46,11 @@ func (c *Client) SearchTransfers(ctx context.Context, firm protocol.FirmID, ids 
 		return nil, err
 	}
 	c.observeLookup(result)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	result.Transfers = slices.DeleteFunc(result.Transfers, func(record TransferRecord) bool {
+		return record.Status == StatusPending && c.hasExpired(protocol.TransferKey{Firm: record.Firm, ID: record.ID}, record.LedgerTime)
+	})
 	return result, nil
 }
 

@@ -156,7 +156,8 @@ func (c *Client) GetSnapshot(ctx context.Context, epoch uint64) (*protocol.Snaps
 	return response.Snapshot, nil
 }
 
-// GetHandoffs returns the handoffs of up to limit consecutive complete epochs that start at fromEpoch.
+// GetHandoffs returns the handoffs of up to limit consecutive complete epochs that start at fromEpoch. The result ends
+// before a block that the validator cannot read now.
 func (c *Client) GetHandoffs(ctx context.Context, fromEpoch uint64, limit int) ([]protocol.Handoff, error) {
 	query := url.Values{}
 	setUint(query, "from_epoch", fromEpoch)

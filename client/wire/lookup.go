@@ -37,3 +37,6 @@ type ReturnedAmount struct {
 	Amount protocol.Amount `json:"amount"`
 	Height uint64          `json:"height"`
 }
+
+// PreferRecent, in the Prefer header of a GET, asks for CodeArchived instead of a wait for the validator's archive.
+const PreferRecent = "recent"

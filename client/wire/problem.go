@@ -42,6 +42,9 @@ const (
 	CodeCurrencyMismatch     Code = "currency_mismatch"
 	CodeOtherTransferRefused Code = "other_transfer_refused"
 
+	// CodeArchived answers only a read with PreferRecent.
+	CodeArchived Code = "archived"
+
 	CodeRateLimited      Code = "rate_limited"
 	CodeOverloaded       Code = "overloaded"
 	CodeCatchingUp       Code = "catching_up"

@@ -47,6 +47,19 @@ func (r *blockPageReader) isOverdue() bool {
 	return r.readTime > blockPageTimeout && r.server.ledger.HasArchivedEntries()
 }
 
+// visitPage calls visit for the heights or epochs from first to end-1. It ends early if the reader is overdue, or at an
+// unavailable block after the first. The request for the next page then gets that error, with its status.
+func (r *blockPageReader) visitPage(first, end uint64, visit func(number uint64) error) error {
+	for number := first; number < end && !r.isOverdue(); number++ {
+		if err := visit(number); number > first && ledger.IsBlockUnavailable(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // parseBlockHeight returns the height in the request's path, if that block exists.
 func (s *Server) parseBlockHeight(c *call) (uint64, error) {
 	height := c.parseUint("height", c.request.PathValue("height"), 0, math.MaxUint64)
@@ -81,26 +94,20 @@ func (s *Server) writeBlockPage(c *call, field string, emitBlock func(block *wir
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamAtHeight(c, streamPages, from); err != nil {
 		return err
 	}
 	last := min(from+limit-1, s.ledger.Head().Header.Height)
 	c.showsHead = last < from+limit-1
 	return c.writeJSONList(struct{}{}, field, func(emit func(any) error) error {
 		reader := blockPageReader{server: s}
-		for height := from; height <= last && !reader.isOverdue(); height++ {
+		return reader.visitPage(from, last+1, func(height uint64) error {
 			block, err := reader.readBlock(height)
-			if height > from && ledger.IsBlockUnavailable(err) {
-				return nil // The request for the next page gets err, with its status.
-			}
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(c.chargeReads(1), emitBlock(block, emit)); err != nil {
-				return err
-			}
-		}
-		return nil
+			return errors.Join(c.chargeReads(1), emitBlock(block, emit))
+		})
 	})
 }
 
@@ -134,33 +141,28 @@ func (s *Server) listHandoffs(c *call) error {
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamAtHeight(c, streamPages, s.genesis.Parameters.GetLastHeight(from)); err != nil {
 		return err
 	}
 	completeEpochCount := s.genesis.Parameters.GetEpoch(s.ledger.Head().Header.Height + 1)
-	return s.writeHandoffs(c, struct{}{}, from, min(from+limit, completeEpochCount))
+	return c.writeJSONList(struct{}{}, "handoffs", func(emit func(any) error) error {
+		reader := blockPageReader{server: s}
+		return reader.visitPage(from, min(from+limit, completeEpochCount), func(epoch uint64) error { return reader.emitHandoff(c, epoch, emit) })
+	})
 }
 
-// writeHandoffs responds with fields and the handoffs of the epochs from fromEpoch to endEpoch-1.
-func (s *Server) writeHandoffs(c *call, fields any, fromEpoch, endEpoch uint64) error {
-	return c.writeJSONList(fields, "handoffs", func(emit func(any) error) error {
-		for epoch := fromEpoch; epoch < endEpoch; epoch++ {
-			block, err := s.readBlock(s.genesis.Parameters.GetLastHeight(epoch))
-			if err != nil {
-				return err
-			}
-			handoff, readCount := protocol.Handoff{CertifiedHeader: block.CertifiedHeader}, 1
-			if block.Header.NextSnapshotHash != block.Header.SnapshotHash {
-				if handoff.NextSnapshot, err = s.ledger.GetSnapshot(epoch + 1); err != nil {
-					return err
-				}
-				c.holdPage(recordBytes * len(handoff.NextSnapshot.Validators))
-				readCount += len(handoff.NextSnapshot.Validators) / validatorsPerRead
-			}
-			if err := errors.Join(c.chargeReads(readCount), emit(&handoff)); err != nil {
-				return err
-			}
+func (r *blockPageReader) emitHandoff(c *call, epoch uint64, emit func(any) error) error {
+	block, err := r.readBlock(r.server.genesis.Parameters.GetLastHeight(epoch))
+	if err != nil {
+		return err
+	}
+	handoff, readCount := protocol.Handoff{CertifiedHeader: block.CertifiedHeader}, 1
+	if block.Header.NextSnapshotHash != block.Header.SnapshotHash {
+		if handoff.NextSnapshot, err = r.server.ledger.GetSnapshot(epoch + 1); err != nil {
+			return err
 		}
-		return nil
-	})
+		c.holdPage(recordBytes * len(handoff.NextSnapshot.Validators))
+		readCount += len(handoff.NextSnapshot.Validators) / validatorsPerRead
+	}
+	return errors.Join(c.chargeReads(readCount), emit(&handoff))
 }

@@ -44,6 +44,8 @@ type call struct {
 	// showsHead reports that the response would be different if the ledger had later blocks.
 	showsHead bool
 	worker    workerLease
+	// streams is the one of limits.streams that the request counts against, or nil.
+	streams *quota
 	// output is the response's buffer once writeStream has started.
 	output *stream
 	// heldBytes is the memory that the handler has charged to the connection, and pageBytes the part for a page of history.
@@ -58,7 +60,6 @@ type call struct {
 	hasReadBody   bool
 	// hasCountedRefusals reports that the rejections metric has each of the request's transfers.
 	hasCountedRefusals bool
-	hasStream          bool // the request counts against limits.streams
 }
 
 func (c *call) failParameter(format string, arguments ...any) {

@@ -19,7 +19,7 @@ func (s *Server) exportBlock(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamOfClass(c, streamHistory); err != nil {
 		return err
 	}
 	block, err := s.ledger.GetBlock(height)

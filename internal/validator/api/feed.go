@@ -87,7 +87,7 @@ func (s *Server) getFeed(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamAtCursor(c, cursor); err != nil {
 		return err
 	}
 	if c.isEventStream() {

@@ -92,7 +92,9 @@ func (b *testBackend) FindPending(keys ...protocol.TransferKey) (results []bool)
 	b.update(func() {
 		for _, key := range keys {
 			results = append(results, slices.ContainsFunc(b.queue, func(transaction *protocol.Transaction) bool {
-				return transaction.EntryKey(0) == key || slices.ContainsFunc(transaction.Transfers, func(transfer protocol.Transfer) bool { return transfer.ID == key.ID })
+				return transaction.EntryKey(0) == key || slices.ContainsFunc(transaction.Transfers, func(transfer protocol.Transfer) bool {
+					return transfer.ID == key.ID && transfer.Debit.Firm() == key.Firm
+				})
 			}))
 		}
 	})

@@ -91,8 +91,8 @@ type callerLimits struct {
 	records          *rate.Limiter // paces long responses
 	shared           *callerLimits // of a public host: its rates also count against these
 	requests         quota
-	probes           quota // health checks, or the reads of a reserve
-	streams          quota // requests that hold a page of history
+	probes           quota        // health checks, or the reads of a reserve
+	streams          streamQuotas // requests that hold a page of history
 	bodyBytes        quota
 	waiters          quota
 	// submitQueue and historyQueue belong to the server's worker pools.
@@ -159,17 +159,18 @@ func newLimitTable(firmRate int) *limitTable {
 		public: callerLimits{
 			reads: newLimiter(publicRate), records: newLimiter(publicRate),
 			requests: quota{limit: maxPublicRequests},
-			streams:  quota{limit: maxPublicStreams},
 		},
 		monitor: callerLimits{
 			reads: newLimiter(hostRate), records: newLimiter(hostRate),
 			requests: quota{limit: maxHostRequests},
-			streams:  quota{limit: maxHostStreams},
 		},
 	}
+	t.public.streams.setLimit(maxPublicStreams, nil)
+	t.monitor.streams.setLimit(maxHostStreams, nil)
 	for _, limits := range []*callerLimits{&t.operator, &t.observer} {
 		limits.reads, limits.transfers, limits.records = unlimited, unlimited, unlimited
-		limits.probes.limit, limits.requests.limit, limits.streams.limit = maxHostRequests, maxOperatorRequests, maxOperatorStreams
+		limits.probes.limit, limits.requests.limit = maxHostRequests, maxOperatorRequests
+		limits.streams.setLimit(maxOperatorStreams, nil)
 		t.setMemoryQuotas(limits, maxSharedBodyBytes, maxSharedWaiters)
 	}
 	return t
@@ -190,8 +191,8 @@ func (t *limitTable) getFirmLimits(firm protocol.FirmID) *callerLimits {
 			reads: newLimiter(readRate), records: newLimiter(readRate), transfers: newLimiter(cmp.Or(t.firmRate, defaultFirmTransferRate)),
 			probes:   quota{limit: maxHostRequests},
 			requests: quota{limit: maxFirmRequests},
-			streams:  quota{limit: maxFirmStreams},
 		}
+		limits.streams.setLimit(maxFirmStreams, nil)
 		t.setMemoryQuotas(limits, maxFirmBodyBytes, maxFirmWaiters)
 		t.firms[firm] = limits
 	}
@@ -214,8 +215,8 @@ func (t *limitTable) getHostLimits(address netip.Addr) *callerLimits {
 			reads: newLimiter(hostRate), records: newLimiter(hostRate), shared: &t.public, reserves: make(map[protocol.FirmID]*callerLimits),
 			requests: quota{limit: maxHostRequests, parent: &t.public.requests},
 			probes:   quota{limit: maxHostRequests},
-			streams:  quota{limit: maxHostStreams, parent: &t.public.streams},
 		}
+		t.hosts[host].streams.setLimit(maxHostStreams, &t.public.streams)
 	}
 	return t.hosts[host]
 }

@@ -66,7 +66,7 @@ func TestLongStatementDoesNotUseUpTheFirmsReads(t *testing.T) {
 
 func TestWaitingFeedPageCountsAsAStream(t *testing.T) {
 	f := newFixture(t)
-	streams := &f.server.limits.getFirmLimits(0).streams
+	streams := &f.server.limits.getFirmLimits(0).streams[streamPages]
 	streams.tryAcquire(maxFirmStreams - 1)
 	member, results := f.connectTLS(f.secrets.Firms[0].Access), make(chan error, 2)
 	for range 2 {

@@ -47,7 +47,7 @@ func (s *Server) writeEntryPage(c *call, start listStart, listName string, readP
 	if err != nil {
 		return err
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamAtCursor(c, cursor); err != nil {
 		return err
 	}
 	page, err := readPage(ledger.Cursor(cursor))

@@ -48,7 +48,7 @@ func (s *Server) lookUpTransfers(c *call) error {
 	if err := c.checkParameters(firm); err != nil {
 		return err
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamOfClass(c, streamEntries); err != nil {
 		return err
 	}
 	request, err := c.readLookupRequest()
@@ -78,6 +78,12 @@ func (s *Server) lookUpTransfers(c *call) error {
 func (s *Server) readEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
 	entry, head, err := s.ledger.GetLocalEntry(key)
 	if errors.Is(err, ledger.ErrArchived) {
+		if err = c.checkArchivePreference(); err == nil && c.streams != nil {
+			err = c.setStreamClass(streamHistory)
+		}
+		if err != nil {
+			return nil, head, err
+		}
 		err = c.worker.runBlocking(c.request.Context(), func() (err error) {
 			entry, head, err = s.ledger.GetEntry(key)
 			return err
@@ -98,7 +104,7 @@ func (s *Server) concealLookup(c *call, key protocol.TransferKey, lookupErr erro
 		return c.gateErr
 	}
 	// A request can have thousands of such keys.
-	if err := cmp.Or(c.request.Context().Err(), c.chargeReads(1)); err != nil {
+	if err := cmp.Or(c.request.Context().Err(), c.checkArchivePreference(), c.chargeReads(1)); err != nil {
 		return err
 	}
 	return c.runBlocking(func() error { return s.ledger.ReadDecoyEntry(key) })

@@ -20,7 +20,12 @@ func (s *Server) writeReceipt(c *call, prove entryProver) error {
 	receipt := &protocol.Receipt{FormatVersion: protocol.ReceiptWithHandoffs, Network: s.network, Block: block.CertifiedHeader, Entry: *proof}
 	epoch := s.genesis.Parameters.GetEpoch(block.Height)
 	if !s.ledger.Head().Header.Version.Rules().CommitsHistory {
-		return s.writeHandoffs(c, receipt, 0, epoch)
+		return c.writeJSONList(receipt, "handoffs", func(emit func(any) error) (err error) {
+			for earlierEpoch := uint64(0); earlierEpoch < epoch && err == nil; earlierEpoch++ {
+				err = (&blockPageReader{server: s}).emitHandoff(c, earlierEpoch, emit)
+			}
+			return err
+		})
 	}
 	changes, err := s.ledger.ListSnapshotChanges(epoch)
 	if err != nil {
@@ -53,7 +58,7 @@ func (s *Server) getHistoryProof(c *call) error {
 	if trustedHeight > head.Header.Height {
 		return c.reportAbsence(head, "checkpoint block %d does not exist: the head is %d", trustedHeight, head.Header.Height)
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamAtHeight(c, streamEntries, min(height, trustedHeight)); err != nil {
 		return err
 	}
 	if err := c.chargeReads(historyProofReads); err != nil {

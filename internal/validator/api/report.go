@@ -57,7 +57,7 @@ func (s *Server) getReport(c *call) error {
 	if err := s.resolveRange(c, &blocks); err != nil {
 		return err
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamOfClass(c, streamHistory); err != nil {
 		return err
 	}
 	b := &reportBuilder{

@@ -26,7 +26,7 @@ func (s *Server) getStatement(c *call) error {
 	if err := s.resolveRange(c, &query); err != nil {
 		return err
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamOfClass(c, streamHistory); err != nil {
 		return err
 	}
 	head := s.ledger.Head()

@@ -69,15 +69,6 @@ func (c *call) runBlocking(wait func() error) error {
 	return c.worker.runBlocking(c.request.Context(), wait)
 }
 
-// acquireStream counts the request against the caller's streams, and gives it a history worker, until it
-// ends. A route calls it before it reads a page of history, and afterwards waits only in runBlocking.
-func (s *Server) acquireStream(c *call) error {
-	if c.hasStream = c.limits.streams.tryAcquire(1); !c.hasStream {
-		return newProblem(wire.CodeRateLimited, "too many concurrent feeds, statements, receipts and lists; the caller's limit is %d", c.limits.streams.limit)
-	}
-	return s.acquireHistoryWorker(c)
-}
-
 // acquireHistoryWorker is for a route whose response grows with the ledger or the consortium.
 func (s *Server) acquireHistoryWorker(c *call) error {
 	queue := &cmp.Or(c.limits.shared, c.limits).historyQueue
@@ -85,12 +76,6 @@ func (s *Server) acquireHistoryWorker(c *call) error {
 		return err
 	}
 	return c.worker.acquire(c.request.Context(), s.historyWorkers, queue)
-}
-
-func (c *call) releaseStream() {
-	if c.hasStream {
-		c.limits.streams.release(1)
-	}
 }
 
 func (c *call) newStream(mediaType string) *stream {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
@@ -23,7 +24,7 @@ func (c *call) getSearchIDs() []protocol.TransferID {
 	return ids
 }
 
-// searchTransfers returns the entries with the IDs that a firm has sent, or that any firm has paid to it or reserved for it. It reads every firm's entries
+// searchTransfers returns the entries and pending transfers with the IDs that a firm has sent, or that any firm has paid to it or reserved for it. It reads every firm's entries
 // with those IDs, so its delay and its errors show whether they exist. The firm that runs this validator can export them anyway.
 func (s *Server) searchTransfers(c *call) error {
 	if !s.isValidatorOwner(c) {
@@ -36,11 +37,15 @@ func (s *Server) searchTransfers(c *call) error {
 	// The head is read before the entries, so that an ID without an entry has no position at it.
 	head := s.ledger.Head()
 	keys := make([]protocol.TransferKey, 0, len(ids)*len(head.Registry.Firms))
-	for _, id := range ids {
+	ownKeys := make([]protocol.TransferKey, len(ids))
+	for index, id := range ids {
+		ownKeys[index] = protocol.TransferKey{Firm: firm, ID: id}
 		for sender := range head.Registry.Firms {
 			keys = append(keys, protocol.TransferKey{Firm: protocol.FirmID(sender), ID: id})
 		}
 	}
+	// In the other order, a commit between the two reads would hide a transfer from both.
+	isPending := s.backend.FindPending(ownKeys...)
 	isUsed, err := s.ledger.FindEntries(keys)
 	if err != nil {
 		return err
@@ -62,6 +67,11 @@ func (s *Server) searchTransfers(c *call) error {
 		}
 		if isListed {
 			response.Transfers = append(response.Transfers, *convertEntry(entry))
+		}
+	}
+	for index, key := range ownKeys {
+		if isPending[index] && !slices.ContainsFunc(response.Transfers, func(record wire.TransferRecord) bool { return record.Firm == firm && record.ID == key.ID }) {
+			response.Transfers = append(response.Transfers, *newPendingRecord(key, head))
 		}
 	}
 	if err := c.chargeReads(len(keys)/idsPerRead + readCount/recordsPerRead); err != nil {

@@ -49,3 +49,19 @@ func TestSearchWhileTheArchiveIsDownRevealsAnIDOnlyToTheValidatorsFirm(t *testin
 	f.expectProblem(refusal, client.CodeForbidden)
 	expectEqual(t, "answer for an unused ID", f.searchAsFirm(3, f.newID().String()).body, refusal.body)
 }
+
+func TestSearchReturnsOnlyTheFirmsOwnPendingTransfer(t *testing.T) {
+	f := newFixture(t)
+	transfer := f.newTransfer(1)
+	f.post("", f.sign(farExpiry, transfer))
+	listStatuses := func(firm int) (statuses string) {
+		for _, record := range decodeReply[client.LookupResponse](f, f.get(fmt.Sprintf("/v1/firms/%d/transfers/%s,%s", firm, f.newID(), transfer.ID))).Transfers {
+			statuses += string(record.Status)
+		}
+		return statuses
+	}
+	expectEqual(t, "statuses of the payer", listStatuses(0), "pending")
+	expectEqual(t, "statuses of the payee", listStatuses(1), "")
+	f.commitBlock(f.sign(farExpiry, transfer)) // The backend still holds it.
+	expectEqual(t, "statuses of the payer after the block", listStatuses(0), "settled")
+}

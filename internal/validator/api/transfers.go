@@ -28,6 +28,10 @@ func convertEntry(entry *ledger.Entry) *wire.TransferRecord {
 	}
 }
 
+func newPendingRecord(key protocol.TransferKey, head *ledger.Head) *wire.TransferRecord {
+	return &wire.TransferRecord{Firm: key.Firm, ID: key.ID, Status: wire.StatusPending, Height: head.Header.Height, LedgerTime: head.Header.Timestamp}
+}
+
 // mayRead reports whether the caller is the entry's firm, or has an account of an entry that was not rejected. The payee of a queued
 // payment sees nothing of it unless it has settled.
 func (s *Server) mayRead(c *call, entry *ledger.Entry) (bool, error) {
@@ -79,9 +83,7 @@ func (s *Server) getTransfer(c *call) error {
 		return err
 	case isQueued && c.gateErr == nil:
 		c.showsHead = true
-		return c.writeJSON(http.StatusOK, &wire.TransferRecord{
-			Firm: key.Firm, ID: key.ID, Status: wire.StatusPending, Height: head.Header.Height, LedgerTime: head.Header.Timestamp,
-		})
+		return c.writeJSON(http.StatusOK, newPendingRecord(key, head))
 	default:
 		return c.reportUnknownID(head, key)
 	}
@@ -97,7 +99,7 @@ func (s *Server) getEntry(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamAtHeight(c, streamEntries, height); err != nil {
 		return err
 	}
 	block, err := s.readBlock(height)
@@ -199,7 +201,7 @@ type entryProver func(*call) (*protocol.EntryProof, *wire.Block, error)
 
 // proveEntry returns the result of readProof, which is for the entry at position, and its block.
 func (s *Server) proveEntry(c *call, position protocol.Position, readProof func() (*protocol.EntryProof, error)) (*protocol.EntryProof, *wire.Block, error) {
-	if err := s.acquireStream(c); err != nil {
+	if err := s.acquireStreamAtHeight(c, streamEntries, position.Height); err != nil {
 		return nil, nil, err
 	}
 	block, err := s.readBlock(position.Height)

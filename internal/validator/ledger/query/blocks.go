@@ -126,6 +126,14 @@ func (q *Reader) GetCursor(height uint64) (Cursor, error) {
 	return index.NewCursor(parent.EndRow, execution.SideDebit), nil
 }
 
+// GetFloorHeight returns the height above which no read of a block needs the archive.
+func (q *Reader) GetFloorHeight() uint64 {
+	return min(q.config.GetFloor().Height, q.config.GetHead().Header.Height)
+}
+
+// GetFloorCursor returns the cursor at which the block after GetFloorHeight starts.
+func (q *Reader) GetFloorCursor() (Cursor, error) { return q.GetCursor(q.GetFloorHeight() + 1) }
+
 // GetBlockHash returns the hash of the block at height, from 1 to the head's. It reads no archive.
 func (q *Reader) GetBlockHash(height uint64) (protocol.Hash, error) {
 	row, err := q.config.Index.ReadBlockRow(height)
