@@ -98,8 +98,9 @@ type Connector struct {
 	// tokenReadStartTime is that of the first read of the token file since the last successful one, or nil.
 	tokenReadStartTime atomic.Pointer[time.Time]
 
-	// statusWorkers has maxStatusWorkers permits.
-	statusWorkers *semaphore.Weighted
+	// These have maxStatusWorkers and maxArchiveStatusWorkers permits.
+	statusWorkers, archiveStatusWorkers *semaphore.Weighted
+	pools                               readPools
 
 	finder       *lookup.Finder
 	delivery     delivery.Reader
@@ -113,7 +114,7 @@ func New(config Config) (_ *Connector, err error) {
 	// A refusal by one validator would not be final, because another connector may hold the same payment.
 	config.Client.CertifyRejections = true
 	c := &Connector{config: config, firm: config.Client.Firm, ids: identifiers.Deriver{Network: config.Client.Network}, metrics: prometheus.NewRegistry(), budget: memory.Budget{Limit: memory.BudgetBytes}}
-	c.statusWorkers = semaphore.NewWeighted(maxStatusWorkers)
+	c.statusWorkers, c.archiveStatusWorkers, c.pools = semaphore.NewWeighted(maxStatusWorkers), semaphore.NewWeighted(maxArchiveStatusWorkers), newReadPools()
 	c.logger = slog.New(slog.NewTextHandler(config.LogOutput, nil))
 	if c.budget.MaxConnections, err = memory.ComputeMaxConnections(len(config.Client.URLs) + len(config.Client.FallbackURLs)); err != nil {
 		return nil, err

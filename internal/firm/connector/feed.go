@@ -1,8 +1,12 @@
 package connector
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"mime/multipart"
 	"net/http"
+	"net/textproto"
 	"slices"
 	"time"
 
@@ -13,6 +17,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -23,7 +28,7 @@ type IncomingPayment struct {
 	// Next resumes after this payment.
 	Next      client.Cursor     `json:"next,omitzero"`
 	Position  protocol.Position `json:"position"`
-	Timestamp protocol.Time     `json:"timestamp_ms"`
+	Timestamp protocol.Time     `json:"timestamp_ms,omitzero"`
 	// TransferID is unique inside the firm of Debit.
 	TransferID protocol.TransferID `json:"transfer_id"`
 	Debit      protocol.AccountID  `json:"debit_account"`
@@ -55,16 +60,19 @@ func isIncomingPayment(source *client.Movement) bool {
 type feedPage struct {
 	client.Checkpoint
 	movements []*delivery.Movement
+	// allowsMissingDetails is the parameter allow_missing_details.
+	allowsMissingDetails bool
 }
 
 // readFeed returns up to limit selected movements after the call's cursor. It waits for one as long as the call asks.
 func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
 	query := client.FeedQuery{Firm: c.firm, Limit: limit}
 	call.parseText("cursor", &query.Cursor)
-	wait := call.parseWait(0)
+	wait, allowsMissingDetails := call.parseWait(0), call.parseBool("allow_missing_details")
 	if call.parameterErr != nil {
 		return nil, call.parameterErr
 	}
+	call.usePool(c.pools.pages)
 	ctx, cancel := call.newContext(wait + lookup.ReadTimeout)
 	defer cancel()
 	for waitEnd, scanEnd := time.Now().Add(wait), time.Now().Add(max(wait, maxScanTime)); ; {
@@ -86,8 +94,8 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 		if err := call.memory.Resize(byteCount); err != nil {
 			return nil, err
 		}
-		page, err := c.selectMovements(ctx, call, source, limit, isSelected)
-		if err != nil || len(page.movements) > 0 {
+		page := &feedPage{Checkpoint: source.Checkpoint, allowsMissingDetails: allowsMissingDetails}
+		if err := c.selectMovements(ctx, call, page, source, limit, isSelected); err != nil || len(page.movements) > 0 {
 			return page, err
 		}
 		if now := time.Now(); now.After(scanEnd) || (!page.HasMore && !now.Before(waitEnd)) {
@@ -101,8 +109,9 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 // maxScanTime bounds the search for a selected movement among others. The response then has a cursor to go on from.
 const maxScanTime = 5 * time.Second
 
-func (c *Connector) selectMovements(ctx context.Context, call *call, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) (*feedPage, error) {
-	page, outage := &feedPage{Checkpoint: source.Checkpoint}, new(delivery.LookupOutage)
+// selectMovements adds up to limit movements of source to page.
+func (c *Connector) selectMovements(ctx context.Context, call *call, page *feedPage, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) error {
+	outage, detectionContext := new(delivery.LookupOutage), permits.WithOutageDetection(ctx)
 	var startKeys []protocol.TransferKey
 	for index := range source.Movements {
 		if next := &source.Movements[index]; len(startKeys) < limit && next.Transfer != nil && pending.SettlesStart(next.Transfer) && isSelected(next) {
@@ -111,35 +120,51 @@ func (c *Connector) selectMovements(ctx context.Context, call *call, source *cli
 	}
 	if len(startKeys) > 1 {
 		// This only fills the cache concurrently, and must leave time for the page.
-		prefetchContext, cancel := context.WithTimeout(ctx, delivery.ComparisonTimeout)
+		prefetchContext, cancel := context.WithTimeout(detectionContext, delivery.ComparisonTimeout)
 		_, _ = c.finder.Tracker.ReadStarts(prefetchContext, startKeys)
 		cancel()
 	}
 	for index := range source.Movements {
-		if !call.token.HasAccount(source.Movements[index].Account) || !isSelected(&source.Movements[index]) {
+		next := &source.Movements[index]
+		if !call.token.HasAccount(next.Account) || !isSelected(next) {
 			continue
 		}
 		if len(page.movements) == limit {
 			page.Next, page.HasMore = source.Movements[index-1].Next, true
 			break
 		}
-		selected, err := c.delivery.ReadMovement(ctx, &source.Movements[index], outage)
+		readContext := detectionContext
+		if len(page.movements) == 0 && !page.allowsMissingDetails {
+			readContext = ctx // A slow archive gets all of the time if nothing else can be delivered.
+		}
+		selected, err := c.delivery.ReadMovement(readContext, next, outage)
+		if page.allowsMissingDetails && errors.Is(err, permits.ErrArchiveOutage) {
+			selected, err = delivery.NewUnreadMovement(next, permits.ErrArchiveOutage), nil
+		}
 		if err == nil {
 			err = call.reserveContent(&selected.Content)
 		} else if ctx.Err() == nil && !outage.Load() {
-			return nil, err
+			return err
 		}
 		// A shorter page makes progress where a full one needs too much memory or time, or an unreadable original.
 		if err != nil {
 			if len(page.movements) == 0 {
-				return nil, err
+				return err
 			}
 			page.Next, page.HasMore = source.Movements[index-1].Next, true
 			break
 		}
 		page.movements = append(page.movements, selected)
 	}
-	return page, nil
+	return nil
+}
+
+func (c *call) parseBool(name string) bool {
+	text := c.query.Get(name)
+	if c.query.Has(name) && text != "true" && text != "false" {
+		c.failParameter("%s is %.40q, expected true or false", name, text)
+	}
+	return text == "true"
 }
 
 func (c *call) parseLimit() int {
@@ -177,14 +202,20 @@ func (c *Connector) getIncomingPayments(call *call) error {
 }
 
 // serveDocument answers with the document of the next movements, or with 204 if there is none.
-func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client.Movement) bool, encode func([]*delivery.Movement, []*iso20022.Entry) []byte) error {
+func (c *Connector) serveDocument(call *call, limit int, mediaType string, isSelected func(*client.Movement) bool, encode func([]*delivery.Movement, []*iso20022.Entry) []byte) error {
 	page, err := c.readFeed(call, limit, isSelected)
 	if err != nil {
 		return err
 	}
 	entries := make([]*iso20022.Entry, len(page.movements))
-	err = c.finder.ForEachWithTimeout(call.request.Context(), len(entries), func(ctx context.Context, index int) (err error) {
-		entries[index], err = c.delivery.ReadEntry(ctx, page.movements[index])
+	ctx := call.request.Context()
+	if page.allowsMissingDetails {
+		ctx = permits.WithOutageDetection(ctx)
+	}
+	err = c.finder.ForEachWithTimeout(ctx, len(entries), func(ctx context.Context, index int) (err error) {
+		if entries[index], err = c.delivery.ReadEntry(ctx, page.movements[index]); errors.Is(err, permits.ErrArchiveOutage) {
+			return nil
+		}
 		return err
 	})
 	if readCount := slices.Index(entries, nil); readCount > 0 {
@@ -200,23 +231,40 @@ func (c *Connector) serveDocument(call *call, limit int, isSelected func(*client
 	if len(page.movements) == 0 {
 		call.writer.WriteHeader(http.StatusNoContent)
 	} else {
-		call.writeBody(http.StatusOK, mediaTypeXML, encode(page.movements, entries))
+		call.writeBody(http.StatusOK, mediaType, encode(page.movements, entries))
 	}
 	return nil
 }
 
-func (c *Connector) getIncomingMessage(call *call) error {
-	return c.serveDocument(call, 1, isIncomingPayment, func(credits []*delivery.Movement, entries []*iso20022.Entry) []byte {
-		if credits[0].Document != nil {
-			return credits[0].Document
+func (c *Connector) encodeIncomingMessage(credit *delivery.Movement, entry *iso20022.Entry) []byte {
+	if credit.Document != nil {
+		return credit.Document
+	}
+	return iso20022.EncodePayment(c.ids.DerivePaymentHeader(c.firm, entry.Time, entry.Position), entry)
+}
+
+// getIncomingMessages answers with one message, or with a multipart body if the call has a limit.
+func (c *Connector) getIncomingMessages(call *call) error {
+	if !call.query.Has("limit") {
+		return c.serveDocument(call, 1, mediaTypeXML, isIncomingPayment, func(credits []*delivery.Movement, entries []*iso20022.Entry) []byte {
+			return c.encodeIncomingMessage(credits[0], entries[0])
+		})
+	}
+	// The boundary is random, so no payer can write it into a message. A bytes.Buffer does not fail.
+	var body bytes.Buffer
+	parts := multipart.NewWriter(&body)
+	return c.serveDocument(call, call.parseLimit(), "multipart/mixed; boundary="+parts.Boundary(), isIncomingPayment, func(credits []*delivery.Movement, entries []*iso20022.Entry) []byte {
+		for index, credit := range credits {
+			part, _ := parts.CreatePart(textproto.MIMEHeader{"Content-Type": {mediaTypeXML}, HeaderNextCursor: {credit.Next.String()}})
+			_, _ = part.Write(c.encodeIncomingMessage(credit, entries[index]))
 		}
-		entry := entries[0]
-		return iso20022.EncodePayment(c.ids.DerivePaymentHeader(c.firm, entry.Time, entry.Position), entry)
+		_ = parts.Close()
+		return body.Bytes()
 	})
 }
 
 func (c *Connector) getNotification(call *call) error {
-	return c.serveDocument(call, call.parseLimit(), func(*client.Movement) bool { return true }, func(movements []*delivery.Movement, entries []*iso20022.Entry) []byte {
+	return c.serveDocument(call, call.parseLimit(), mediaTypeXML, func(*client.Movement) bool { return true }, func(movements []*delivery.Movement, entries []*iso20022.Entry) []byte {
 		// Tokens with different accounts get different entries between the same cursors.
 		cursors := make([]client.Cursor, len(movements))
 		for index, notified := range movements {

@@ -55,6 +55,7 @@ func (c *Connector) getPayment(call *call) error {
 	if call.parameterErr != nil {
 		return call.parameterErr
 	}
+	call.usePool(c.pools.keys)
 	found, isOtherKey, err := c.findPaymentByKey(call, key)
 	for found != nil && c.waitForChange(call, found, waitEnd) {
 		if err := call.confirmToken(); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/reservations"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
@@ -44,6 +45,7 @@ func (c *Connector) readOpenTransfers(call *call, query pending.Query, isKept fu
 	if call.parameterErr != nil {
 		return nil, nil, call.parameterErr
 	}
+	call.usePool(c.pools.pages)
 	ctx, cancel := call.newContext(wait + lookup.ReadTimeout)
 	defer cancel()
 	query.WaitEnd = time.Now().Add(wait)
@@ -54,7 +56,7 @@ func (c *Connector) readOpenTransfers(call *call, query pending.Query, isKept fu
 		if err := call.confirmToken(); err != nil {
 			return nil, nil, err
 		}
-		kept, err = c.readRecords(ctx, call, page.Records, isKept)
+		kept, err = c.readRecords(ctx, call, page, isKept)
 		switch now := time.Now(); {
 		case client.GetCode(err) == client.CodeOverloaded && len(page.Records) > 1:
 			// Only a whole page has a cursor, so one that needs too much memory is read again, shorter.
@@ -68,10 +70,13 @@ func (c *Connector) readOpenTransfers(call *call, query pending.Query, isKept fu
 	}
 }
 
-func (c *Connector) readRecords(ctx context.Context, call *call, records []*client.TransferRecord, isKept func(*delivery.Movement) bool) (kept []*delivery.Movement, _ error) {
+func (c *Connector) readRecords(ctx context.Context, call *call, page *pending.Page, isKept func(*delivery.Movement) bool) (kept []*delivery.Movement, _ error) {
 	outage := new(delivery.LookupOutage)
-	for _, record := range records {
+	for _, record := range page.Records {
 		read, err := c.delivery.ReadMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)
+		if err == nil && page.IsUnread[record] {
+			read.ContentErr = permits.ErrArchiveOutage
+		}
 		if err == nil && isKept(read) {
 			kept, err = append(kept, read), call.reserveContent(&read.Content)
 		}
@@ -140,6 +145,7 @@ func (c *Connector) getReservation(call *call) error {
 	if call.parameterErr != nil {
 		return call.parameterErr
 	}
+	call.usePool(c.pools.keys)
 	ctx, cancel := call.newContext(wait + lookup.ReadTimeout)
 	defer cancel()
 	record, err := c.readNamedReservation(ctx, call)

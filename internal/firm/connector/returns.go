@@ -7,6 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -66,13 +67,11 @@ func (in *instruction) applyOriginal(settled *protocol.Transfer) *finality.Outco
 
 // signReturn reads the proof of the original, which the transaction carries.
 func (p *payer) signReturn(ctx context.Context, transfer *protocol.Transfer, deadline protocol.Time) (*protocol.Transaction, error) {
-	if err := p.finder.Lookups.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer p.finder.Lookups.Release(1)
-	return p.ledger.SignReturn(ctx, client.Return{
-		ID: transfer.ID, Original: protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *transfer.ReturnOf}, Amount: transfer.Amount, Reference: transfer.Reference,
-		Deadline: deadline,
+	return permits.Read(ctx, p.finder.Lookups, func(ctx context.Context) (*protocol.Transaction, error) {
+		return p.ledger.SignReturn(ctx, client.Return{
+			ID: transfer.ID, Original: protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *transfer.ReturnOf}, Amount: transfer.Amount, Reference: transfer.Reference,
+			Deadline: deadline,
+		})
 	})
 }
 

@@ -32,7 +32,7 @@ type route struct {
 }
 
 func listRoutes() []route {
-	waitParameters, pageParameters, feedParameters := []string{"wait_ms"}, []string{"cursor", "limit"}, []string{"cursor", "limit", "wait_ms"}
+	waitParameters, pageParameters, feedParameters := []string{"wait_ms"}, []string{"cursor", "limit"}, []string{"cursor", "limit", "wait_ms", "allow_missing_details"}
 	return []route{
 		{"POST /v1/payments", tokens.AnyPaymentRight, 0, waitParameters, (*Connector).postPayment},
 		{"POST /v1/payment-batches", tokens.AnyPaymentRight, 0, waitParameters, (*Connector).postPaymentBatch},
@@ -54,7 +54,7 @@ func listRoutes() []route {
 		{"GET /v1/fundings", tokens.RightRead, memory.LookupBytes, feedParameters, (*Connector).listFundings},
 		{"GET /v1/agent-limits", tokens.RightRead | tokens.RightFund, memory.PageBytes, nil, (*Connector).listAgentLimits},
 		{"POST /v1/iso20022", tokens.AnyPaymentRight | tokens.RightAnswer, 0, []string{"resubmission", "wait_ms", "queue_until", "priority"}, (*Connector).postMessage},
-		{"GET /v1/iso20022/incoming", tokens.RightRead, memory.LookupBytes, []string{"cursor", "wait_ms"}, (*Connector).getIncomingMessage},
+		{"GET /v1/iso20022/incoming", tokens.RightRead, memory.LookupBytes, feedParameters, (*Connector).getIncomingMessages},
 		{"GET /v1/iso20022/instant", tokens.RightRead | tokens.RightAnswer, memory.LookupBytes, []string{"cursor", "wait_ms"}, (*Connector).getInstantPayment},
 		{"GET /v1/iso20022/camt.054", tokens.RightRead, memory.LookupBytes, feedParameters, (*Connector).getNotification},
 		{"GET /v1/iso20022/camt.053", tokens.RightRead, memory.PageBytes, []string{"account", "date", "from_time", "to_time"}, (*Connector).getStatement},

@@ -66,6 +66,7 @@ func (c *Connector) getIntradayReport(call *call) error {
 
 // writeStatement converts the validator's statement as it arrives, so its length is not limited by memory.
 func (c *Connector) writeStatement(call *call, query client.StatementQuery, isIntraday bool) error {
+	call.usePool(c.pools.pages)
 	ctx, cancel := context.WithCancel(call.request.Context())
 	defer cancel()
 	startTimer := time.AfterFunc(lookup.ReadTimeout, cancel)

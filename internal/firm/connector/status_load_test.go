@@ -30,12 +30,11 @@ func TestStatusRequestReadsAllFirmsInOneLookup(t *testing.T) {
 		payer, payee := f.newInterceptedConnector(0, countReads), f.newInterceptedConnector(1, countReads)
 		payer.requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
 		time.Sleep(time.Second)
-		// The payee's second read shows that it has no pending payment with the UETR.
-		for asking, expectedCount := range map[*testConnector]int64{payer: 1, payee: 2} {
+		for _, asking := range []*testConnector{payer, payee} {
 			readCount.Store(0)
 			asking.requireStatuses(buildPlainStatusRequest(buildOriginalGroup("M1")+formatOriginal(1, 1)), "ACSC")
-			if readCount.Load() != expectedCount {
-				f.Errorf("the status request of firm %d took %d reads, expected %d", asking.firm, readCount.Load(), expectedCount)
+			if readCount.Load() != 1 {
+				f.Errorf("the status request of firm %d took %d reads, expected 1", asking.firm, readCount.Load())
 			}
 		}
 	})
@@ -103,5 +102,27 @@ func TestExcessStatusRequestIsRefusedAndTheOthersAreAnswered(t *testing.T) {
 			f.Errorf("%d requests got ACSC, and the excess one %d %s; expected %d and overloaded", settledCount.Load(), excess.Code, excess.Body, maxStatusWorkers)
 		}
 		payer.requireStatuses(request, "ACSC")
+	})
+}
+
+// At 20 ms, 4,000 requests a second need 80 concurrent reads.
+func TestConcurrentStatusRequestsTakeOneRoundTrip(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		time.Sleep(time.Second)
+		payee, request := f.newInterceptedConnector(1, delayRequest), buildPlainStatusRequest(buildOriginalGroup("M1")+formatOriginal(1, 1))
+		payee.requireStatuses(request, "ACSC")
+		var callers sync.WaitGroup
+		startTime := time.Now()
+		for range 160 {
+			callers.Go(func() {
+				if response := payee.sendRequest("/v1/iso20022", request).Body.String(); !strings.Contains(response, "ACSC") {
+					f.Errorf("the response is %s, expected ACSC", response)
+				}
+			})
+		}
+		if callers.Wait(); time.Since(startTime) >= 2*testRoundTrip {
+			f.Errorf("the requests took %s, expected one round trip of %s", time.Since(startTime), testRoundTrip)
+		}
 	})
 }

@@ -3,33 +3,52 @@ package connector
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 )
 
-// maxStatusWorkers bounds the transactions of status requests that are answered at the same time. Without a bound, a flood
-// would queue for payer.finder.lookups until every request times out.
-const maxStatusWorkers = 512
+// These bound the transactions of status requests that are answered at the same time. Without a bound, a flood would queue
+// for permits until every request times out. A request counts against the second from its first read of the archive on.
+const maxStatusWorkers, maxArchiveStatusWorkers = 512, 128
 
 func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
-	workerCount := int64(min(len(message.Transactions), lookup.MaxWorkersPerRequest))
-	if !c.statusWorkers.TryAcquire(workerCount) {
+	workerCount, workers := int64(min(len(message.Transactions), lookup.MaxWorkersPerRequest)), c.statusWorkers
+	if !workers.TryAcquire(workerCount) {
 		return nil, problems.New(client.CodeOverloaded, "the connector is answering %d other status requests; send it again", maxStatusWorkers)
 	}
-	defer c.statusWorkers.Release(workerCount)
-	statuses, err := c.readStatuses(call, message)
-	if err != nil {
+	defer func() { workers.Release(workerCount) }()
+	var archiveAdmission sync.Once
+	var refusal error
+	guardArchive := func(ctx context.Context, read func(context.Context) error) error {
+		archiveAdmission.Do(func() {
+			if c.archiveStatusWorkers.TryAcquire(workerCount) {
+				workers.Release(workerCount)
+				workers = c.archiveStatusWorkers
+			} else {
+				refusal = problems.New(client.CodeOverloaded, "%d other status requests wait for the validator's archive; send it again", maxArchiveStatusWorkers)
+			}
+		})
+		if refusal != nil {
+			return refusal
+		}
+		return read(ctx)
+	}
+	statuses, err := c.readStatuses(permits.WithArchiveGuard(permits.WithPool(call.request.Context(), c.pools.statusRequests), guardArchive), call, message)
+	if refusal != nil {
+		return nil, refusal
+	} else if err != nil {
 		return nil, problems.ConvertLedgerError(err)
 	}
 	return statuses, nil
 }
 
-func (c *Connector) readStatuses(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
-	ctx := call.request.Context()
+func (c *Connector) readStatuses(ctx context.Context, call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
 	statuses, answers := make([]iso20022.TransactionStatus, len(message.Transactions)), make([]lookup.OwnAnswer, len(message.Transactions))
 	answerRequest := func(ctx context.Context, index int) (err error) {
 		request := message.Transactions[index]

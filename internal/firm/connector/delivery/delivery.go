@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -62,6 +63,15 @@ func (r Reader) ReadMovement(ctx context.Context, source *client.Movement, outag
 		read.ContentErr = cmp.Or(r.CorrectAgents(transfer, &read.Content), payload.OriginalErr)
 	}
 	return read, nil
+}
+
+// NewUnreadMovement returns the movement of source, which has a transfer, without the payer's data.
+func NewUnreadMovement(source *client.Movement, cause error) *Movement {
+	unread := &Movement{Movement: new(*source), ContentErr: cause}
+	if pending.SettlesStart(source.Transfer) {
+		unread.Transfer = pending.MergeSettlement(&protocol.Transfer{ID: source.Transfer.GetPaymentKey().ID}, source.Transfer)
+	}
+	return unread
 }
 
 // readOriginal returns a payment with only its ID if the validator does not show the original of transfer.
@@ -159,19 +169,22 @@ func (r Reader) CorrectAgents(transfer *protocol.Transfer, payload *customerdata
 	return cause
 }
 
-// ReadEntry returns the entry of read. A return without a message gets the references of its original.
+// ReadEntry returns the entry of read. A return without a message gets the references of its original. With permits.ErrArchiveOutage,
+// it also returns an entry, which has only the original's ID.
 func (r Reader) ReadEntry(ctx context.Context, read *Movement) (*iso20022.Entry, error) {
 	entry := read.BuildEntry()
 	if entry.ReturnID == "" || read.Transaction != nil {
 		return entry, nil
 	}
 	found, err := r.readOriginal(ctx, read.Transfer)
-	if err != nil {
+	if errors.Is(err, permits.ErrArchiveOutage) {
+		entry.Note = err.Error()
+	} else if err != nil {
 		return nil, err
 	}
 	entry.References = found.Description.References
 	entry.References.EndToEndID = cmp.Or(entry.References.EndToEndID, read.Details.EndToEndID)
-	return entry, nil
+	return entry, err
 }
 
 func (m *Movement) BuildEntry() *iso20022.Entry {

@@ -27,7 +27,7 @@ func (f *Finder) ReadLatestAttempt(ctx context.Context, caller *tokens.Token, ca
 			if err != nil {
 				return nil, err
 			}
-			latest.isPastDeadline = status.LedgerTime > latest.deadline
+			latest.isPastDeadline, candidates = status.LedgerTime > latest.deadline, nil
 		}
 		found, err := f.ReadPayment(ctx, caller, candidates, key)
 		if latest != nil && latest.isPastDeadline && err == nil && (found == nil || found.Record.Status == client.StatusPending) {

@@ -11,10 +11,12 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// candidateSet has the firm's own and received transfers with ids, from one read of a validator. A nil set covers no ID.
+// candidateSet has the firm's own, pending and received transfers with ids, from one read of a validator. A nil set covers no ID.
 type candidateSet struct {
 	ids     []protocol.TransferID
 	records []client.TransferRecord
+	// openIDs has those of ids that this connector was sending before the read.
+	openIDs []protocol.TransferID
 	// err is the failure of that read.
 	err error
 }
@@ -36,11 +38,10 @@ func (f *Finder) readCandidates(ctx context.Context, stated *iso20022.Descriptio
 			ids = append(ids, id)
 		}
 	}
-	if err := f.Lookups.Acquire(ctx, 1); err != nil {
-		return &candidateSet{ids: ids, err: err}
-	}
-	defer f.Lookups.Release(1)
-	response, err := f.Ledger.SearchTransfers(ctx, f.Firm, ids)
+	openIDs := slices.DeleteFunc(slices.Clone(ids), func(id protocol.TransferID) bool { return !f.IsOpen(id) })
+	response, err := readWithPermit(ctx, f, func(ctx context.Context) (*client.LookupResponse, error) {
+		return f.Ledger.SearchTransfers(ctx, f.Firm, ids)
+	})
 	switch {
 	case client.GetCode(err) == client.CodeForbidden || client.GetCode(err) == client.CodeUnknownRoute:
 		return new(candidateSet) // A validator of another firm, or of release 0.4, takes one request for each key.
@@ -48,7 +49,7 @@ func (f *Finder) readCandidates(ctx context.Context, stated *iso20022.Descriptio
 		return &candidateSet{ids: ids, err: err}
 	}
 	f.lastReadTime.Store(new(time.Now()))
-	return &candidateSet{ids: ids, records: response.Transfers}
+	return &candidateSet{ids: ids, openIDs: openIDs, records: response.Transfers}
 }
 
 // excludesPayer reports whether no transfer of payer, which is another firm, with one of the IDs has paid this one.
@@ -56,17 +57,17 @@ func (s *candidateSet) excludesPayer(payer protocol.FirmID) bool {
 	return s != nil && len(s.ids) > 0 && s.err == nil && !slices.ContainsFunc(s.records, func(record client.TransferRecord) bool { return record.Firm == payer })
 }
 
-// findTransfer is LookUpTransfer, unless candidates has the answer. An ID of this firm that it lacks may be pending.
+// findTransfer is LookUpTransfer, unless candidates has the answer.
 func (f *Finder) findTransfer(ctx context.Context, candidates *candidateSet, key protocol.TransferKey) (*client.TransferRecord, error) {
 	if candidates == nil || !slices.Contains(candidates.ids, key.ID) {
 		return f.LookUpTransfer(ctx, key)
 	}
-	for index, record := range candidates.records {
+	for _, record := range candidates.records {
 		if record.Firm == key.Firm && record.ID == key.ID {
-			return &candidates.records[index], nil
+			return new(record), nil // Callers change a pending record.
 		}
 	}
-	if key.Firm == f.Firm {
+	if key.Firm == f.Firm && candidates.err != nil {
 		return f.LookUpTransfer(ctx, key)
 	}
 	return nil, candidates.err

@@ -4,15 +4,15 @@ package lookup
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
@@ -22,7 +22,7 @@ import (
 const (
 	// ReadTimeout bounds a request's reads of the ledger.
 	ReadTimeout = 15 * time.Second
-	// MaxConcurrentLookups leaves half of a firm's concurrent proofs and feeds at a validator to other readers.
+	// MaxConcurrentLookups leaves half of a firm's concurrent proofs at a validator to other readers.
 	MaxConcurrentLookups = 32
 )
 
@@ -43,8 +43,8 @@ type Config struct {
 type Finder struct {
 	Config
 	lifetime context.Context
-	// Lookups has MaxConcurrentLookups permits.
-	Lookups *semaphore.Weighted
+	// Lookups has the permits of payments, of returns, and of any other read whose context has no pool.
+	Lookups *permits.Pool
 	// lastReadTime is that of the latest lookup that a validator answered.
 	lastReadTime atomic.Pointer[time.Time]
 	References   *referenceIndex
@@ -52,9 +52,13 @@ type Finder struct {
 
 // NewFinder returns a finder whose work in the background ends with lifetime.
 func NewFinder(lifetime context.Context, config Config) *Finder {
-	f := &Finder{Config: config, lifetime: lifetime, Lookups: semaphore.NewWeighted(MaxConcurrentLookups)}
+	f := &Finder{Config: config, lifetime: lifetime, Lookups: permits.NewPool(MaxConcurrentLookups, MaxConcurrentLookups)}
 	f.References = newReferenceIndex(f)
 	return f
+}
+
+func readWithPermit[Result any](ctx context.Context, f *Finder, read func(context.Context) (Result, error)) (Result, error) {
+	return permits.Read(ctx, permits.SelectPool(ctx, f.Lookups), read)
 }
 
 // LookUpTransfer returns nil if the ID has no position and is not pending at the validator.
@@ -62,11 +66,7 @@ func (f *Finder) LookUpTransfer(ctx context.Context, key protocol.TransferKey) (
 	if record := f.Tracker.FindCachedStart(key); record != nil {
 		return record, nil
 	}
-	if err := f.Lookups.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer f.Lookups.Release(1)
-	record, err := f.Ledger.GetTransfer(ctx, key)
+	record, err := readWithPermit(ctx, f, func(ctx context.Context) (*client.TransferRecord, error) { return f.Ledger.GetTransfer(ctx, key) })
 	if code := client.GetCode(err); err == nil || code == client.CodeNotFound || code == client.CodeForbidden {
 		f.lastReadTime.Store(new(time.Now()))
 	}
@@ -79,7 +79,7 @@ func (f *Finder) LookUpTransfer(ctx context.Context, key protocol.TransferKey) (
 // LookUpPayment returns nil if the ID has no position, and is pending neither here nor at the validator.
 func (f *Finder) LookUpPayment(ctx context.Context, caller *tokens.Token, candidates *candidateSet, id protocol.TransferID) (*client.TransferRecord, error) {
 	// In the other order, a payment that finishes between the two steps would be in neither.
-	isOpen := f.IsOpen(id)
+	isOpen := f.IsOpen(id) || candidates != nil && slices.Contains(candidates.openIDs, id)
 	record, err := f.findTransfer(ctx, candidates, protocol.TransferKey{Firm: f.Firm, ID: id})
 	if record == nil && isOpen {
 		return &client.TransferRecord{Status: client.StatusPending}, nil

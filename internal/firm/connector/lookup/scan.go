@@ -36,7 +36,7 @@ const firstPageLength = 16
 // ScanFeed visits the firm's movements of the blocks from fromHeight to toHeight, which must exist, while visit returns true.
 func (f *Finder) ScanFeed(ctx context.Context, fromHeight, toHeight uint64, visit func(*client.Movement) (bool, error)) (isComplete bool, _ error) {
 	for query := (client.FeedQuery{Firm: f.Firm, FromHeight: fromHeight, Limit: firstPageLength}); ; {
-		page, err := f.Ledger.GetFeed(ctx, query)
+		page, err := readWithPermit(ctx, f, func(ctx context.Context) (*client.FeedPage, error) { return f.Ledger.GetFeed(ctx, query) })
 		if err != nil {
 			return false, err
 		}

@@ -2,6 +2,7 @@ package pending
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -97,7 +99,9 @@ type Query struct {
 // Page has the records that started the transfers.
 type Page struct {
 	Records []*client.TransferRecord
-	Next    Cursor
+	// IsUnread has the records that lack their reference and timestamp, because of permits.ErrArchiveOutage.
+	IsUnread map[*client.TransferRecord]bool
+	Next     Cursor
 	// HasMore may hold for an empty page.
 	HasMore bool
 }
@@ -153,6 +157,31 @@ const maxScanReads = 32
 
 // scanState returns the next page of the validator's list of open transfers.
 func (t *Tracker) scanState(ctx context.Context, query Query) (*Page, error) {
+	page, err := t.scanRows(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]protocol.TransferKey, len(page.Records))
+	for index, record := range page.Records {
+		keys[index] = record.Transfer.GetPaymentKey()
+	}
+	starts, err := t.ReadStarts(permits.WithOutageDetection(ctx), keys)
+	if err != nil {
+		return nil, err
+	}
+	page.IsUnread = make(map[*client.TransferRecord]bool)
+	for index, start := range starts {
+		if start != nil {
+			page.Records[index] = start
+		} else {
+			page.IsUnread[page.Records[index]] = true
+		}
+	}
+	return page, nil
+}
+
+// scanRows is scanState with records that have only their position, and their transfer without its reference.
+func (t *Tracker) scanRows(ctx context.Context, query Query) (*Page, error) {
 	if err := t.scans.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -170,52 +199,51 @@ func (t *Tracker) scanState(ctx context.Context, query Query) (*Page, error) {
 		if scanHeight == 0 {
 			scanHeight = source.Height
 		}
-		var keys []protocol.TransferKey
+		var records []*client.TransferRecord
 		rowCount := 0
 		for _, row := range source.Reservations {
 			if ComparePositions(row.Position, cursor.from) >= 0 && row.Position.Height <= scanHeight && query.IsSelected(&row.Transfer) {
-				if keys = append(keys, row.Transfer.GetPaymentKey()); len(keys) > query.Limit {
+				if records = append(records, &client.TransferRecord{Position: row.Position, Transfer: &row.Transfer}); len(records) > query.Limit {
 					break
 				}
 			}
 			rowCount++
 		}
-		if len(keys) > query.Limit {
+		if len(records) > query.Limit {
 			limit = rowCount // Only a whole page has a cursor.
 			continue
 		}
 		if cursor.scanHeight, cursor.scanCursor = scanHeight, source.Next; source.Next == "" {
 			cursor = Cursor{from: selectLaterPosition(cursor.from, protocol.Position{Height: scanHeight + 1})}
 		}
-		if len(keys) > 0 || source.Next == "" {
-			records, err := t.ReadStarts(ctx, keys)
-			return &Page{Records: records, Next: cursor, HasMore: source.Next != "" || len(keys) == 0}, err
+		if len(records) > 0 || source.Next == "" {
+			return &Page{Records: records, Next: cursor, HasMore: source.Next != "" || len(records) == 0}, nil
 		}
 		limit = min(4*limit, client.MaxPageLength)
 	}
 	return &Page{Next: cursor, HasMore: true}, nil
 }
 
-// ReadStarts is a concurrent ReadStart for each of keys.
+// ReadStarts is a concurrent ReadStart for each of keys. The record is nil where that gives permits.ErrArchiveOutage.
 func (t *Tracker) ReadStarts(ctx context.Context, keys []protocol.TransferKey) ([]*client.TransferRecord, error) {
 	records := make([]*client.TransferRecord, len(keys))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads / 2)
 	for index, key := range keys {
-		if records[index] = t.FindCachedStart(key); records[index] == nil && ctx.Err() == nil {
-			group.Go(func() (err error) {
-				records[index], err = t.ReadStart(ctx, key)
-				return err
-			})
+		if records[index] = t.FindCachedStart(key); records[index] != nil {
+			continue
 		}
+		group.Go(func() error {
+			record, err := t.ReadStart(ctx, key)
+			switch {
+			case errors.Is(err, permits.ErrArchiveOutage):
+				return nil
+			case err == nil && !record.Status.HasEnding():
+				return fmt.Errorf("transfer %s of firm %d has status %s, expected that of a start", key.ID, key.Firm, record.Status)
+			}
+			records[index] = record
+			return err
+		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	for index, record := range records {
-		if record == nil || !record.Status.HasEnding() {
-			return nil, fmt.Errorf("the start of transfer %s of firm %d was not read", keys[index].ID, keys[index].Firm)
-		}
-	}
-	return records, nil
+	return records, group.Wait()
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -52,12 +53,13 @@ func MergeSettlement(start, ending *protocol.Transfer) *protocol.Transfer {
 
 // Tracker reads the pending feed from its first use on. It is safe for concurrent use. Callers must not change the records that it returns.
 type Tracker struct {
-	ledger       *client.Client
-	firm         protocol.FirmID
-	lifetime     context.Context
-	reads, scans *semaphore.Weighted
-	checks       WorkQueue
-	startOnce    sync.Once
+	ledger    *client.Client
+	firm      protocol.FirmID
+	lifetime  context.Context
+	reads     *permits.Pool
+	scans     *semaphore.Weighted
+	checks    WorkQueue
+	startOnce sync.Once
 
 	mutex    sync.Mutex
 	window   window
@@ -77,7 +79,7 @@ type watcher struct {
 // NewTracker returns a Tracker that stops once lifetime ends. It keeps about maxBytes of the latest entries.
 func NewTracker(lifetime context.Context, ledger *client.Client, firm protocol.FirmID, maxBytes int) *Tracker {
 	return &Tracker{
-		ledger: ledger, firm: firm, lifetime: lifetime, reads: semaphore.NewWeighted(maxConcurrentReads), changed: make(chan struct{}),
+		ledger: ledger, firm: firm, lifetime: lifetime, reads: permits.NewPool(maxConcurrentReads, maxConcurrentReads), changed: make(chan struct{}),
 		scans: semaphore.NewWeighted(maxConcurrentScans), window: newWindow(maxBytes), watchers: make(map[protocol.TransferKey][]*watcher),
 	}
 }
@@ -210,11 +212,7 @@ func (t *Tracker) checkEarlierEnding(ctx context.Context, key protocol.TransferK
 }
 
 func (t *Tracker) fetchEnding(ctx context.Context, key protocol.TransferKey) (*client.TransferRecord, error) {
-	if err := t.reads.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer t.reads.Release(1)
-	ending, err := t.ledger.GetEnding(ctx, key, 0)
+	ending, err := permits.Read(ctx, permits.SelectPool(ctx, t.reads), func(ctx context.Context) (*client.TransferRecord, error) { return t.ledger.GetEnding(ctx, key, 0) })
 	if client.GetCode(err) == client.CodeNotFound {
 		return nil, nil
 	}
@@ -258,11 +256,7 @@ func (t *Tracker) ReadStart(ctx context.Context, key protocol.TransferKey) (*cli
 	if record := t.FindCachedStart(key); record != nil {
 		return record, nil
 	}
-	if err := t.reads.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer t.reads.Release(1)
-	record, err := t.ledger.GetTransfer(ctx, key)
+	record, err := permits.Read(ctx, permits.SelectPool(ctx, t.reads), func(ctx context.Context) (*client.TransferRecord, error) { return t.ledger.GetTransfer(ctx, key) })
 	if err == nil && record.Status.HasEnding() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()

@@ -1,16 +1,14 @@
 // Package sharedfeed lets any number of callers wait for a firm's movements with one long poll of a validator, which allows a firm
-// only 64 concurrent feeds, lists and proofs.
+// only 64 concurrent feeds and lists. It reads ahead of a sequential caller, so that a short page costs no round trip.
 package sharedfeed
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 )
 
 const (
@@ -23,11 +21,15 @@ const (
 type Reader struct {
 	ledger   *client.Client
 	lifetime context.Context
-	reads    *semaphore.Weighted
+	reads    *permits.Pool
 
 	mutex sync.Mutex
 	// running is nil while no poll runs.
 	running *poll
+	// pages ends with the most recently used one.
+	pages []*cachedPage
+	// readAheads has, for the cursor of each read in the background, a channel that is closed at its end.
+	readAheads map[client.Cursor]chan struct{}
 }
 
 // poll is one long poll from cursor. done is closed once page or err is set.
@@ -40,16 +42,16 @@ type poll struct {
 
 // NewReader returns a Reader whose polls end with lifetime.
 func NewReader(lifetime context.Context, ledger *client.Client) *Reader {
-	return &Reader{ledger: ledger, lifetime: lifetime, reads: semaphore.NewWeighted(maxConcurrentReads)}
+	return &Reader{ledger: ledger, lifetime: lifetime, reads: permits.NewPool(maxConcurrentReads, maxConcurrentReads), readAheads: make(map[client.Cursor]chan struct{})}
 }
 
-// ReadPage is client.Client.GetFeed, but a page that has waited can exceed query.Limit. All queries must have the same Firm.
+// ReadPage is client.Client.GetFeed. All queries must have the same Firm, a Limit, and no FromHeight.
 func (r *Reader) ReadPage(ctx context.Context, query client.FeedQuery) (*client.FeedPage, error) {
 	timer := time.NewTimer(query.Wait)
 	defer timer.Stop()
 	page, err := r.readWithoutWait(ctx, query)
 	for err == nil && query.Wait > 0 && len(page.Movements) == 0 && !page.HasMore {
-		query.Cursor, query.FromHeight = page.Next, 0
+		query.Cursor = page.Next
 		shared := r.joinPoll(query)
 		if shared.cursor > query.Cursor {
 			// The poll omits the movements between the two cursors. The client's next read has them.
@@ -66,23 +68,13 @@ func (r *Reader) ReadPage(ctx context.Context, query client.FeedQuery) (*client.
 		case <-shared.done:
 		}
 		if err = shared.err; err == nil && shared.page.Next > query.Cursor {
-			page = new(*shared.page)
-			page.Movements = slices.DeleteFunc(slices.Clone(page.Movements), func(earlier client.Movement) bool { return earlier.Next <= query.Cursor })
+			page = slicePage(shared.page, query)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	return page, nil
-}
-
-func (r *Reader) readWithoutWait(ctx context.Context, query client.FeedQuery) (*client.FeedPage, error) {
-	if err := r.reads.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer r.reads.Release(1)
-	query.Wait = 0
-	return r.ledger.GetFeed(ctx, query)
 }
 
 // joinPoll starts a poll from query.Cursor, unless one runs.
@@ -96,7 +88,9 @@ func (r *Reader) joinPoll(query client.FeedQuery) *poll {
 			started.page, started.err = r.ledger.GetFeed(r.lifetime, query)
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			r.running = nil
+			if r.running = nil; started.err == nil {
+				r.storePage(&cachedPage{cursor: query.Cursor, limit: query.Limit, page: started.page})
+			}
 			close(started.done)
 		}()
 	}
