@@ -188,7 +188,7 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 		x.Keys.TouchMemory()
 	})
 	allocations.Go(func() {
-		x.balances = hashtable.New[protocol.AccountID, protocol.Amount](x.proposedEntryCount)
+		x.balances = hashtable.New[protocol.AccountID, protocol.Amount](2 * entryCount)
 		x.balances.TouchMemory()
 	})
 	batches, err := x.planBatches()

@@ -4,7 +4,6 @@ package hashtable
 import (
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // Table is an insert-only map for keys whose keyed 64-bit hash the caller has already. A lookup of an
@@ -114,18 +113,4 @@ func (t *Table[Key, Value]) WarmSlots(hashes []uint64) (sum uint64) {
 		sum += t.Entries[max(slot&slotIndexMask&matchMask, 1)-1].Hash
 	}
 	return sum
-}
-
-// MergeTable sets each key of source in target, to its value plus offset.
-func MergeTable[Key comparable, Value ~uint64 | ~int64](target, source *Table[Key, Value], offset Value) {
-	var hashes [256]uint64
-	for chunk := range slices.Chunk(source.Entries, len(hashes)) {
-		for index := range chunk {
-			hashes[index] = chunk[index].Hash
-		}
-		target.WarmSlots(hashes[:len(chunk)])
-		for index := range chunk {
-			target.SetValue(chunk[index].Hash, chunk[index].Key, chunk[index].Value+offset)
-		}
-	}
 }

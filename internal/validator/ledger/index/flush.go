@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/hashtable"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -32,7 +31,7 @@ func (v *View) Flush(ctx context.Context) error {
 		}
 		records := <-balances
 		x.balanceCache.addBalances(records)
-		return x.balances.Add(records)
+		return x.balances.AddSorted(records)
 	})
 	if err := parts.Wait(); err != nil {
 		return x.checkError(err)
@@ -48,7 +47,8 @@ func (x *Index) listPostings(layers []*layer) []sortedruns.Record {
 		recordCount += len(source.postings.Accounts) + len(source.postings.Feeds)
 	}
 	records := make([]sortedruns.Record, 0, recordCount)
-	for _, source := range layers {
+	// In this order the cursors of a key ascend, which saves most of its sorting.
+	for _, source := range slices.Backward(layers) {
 		records = append(append(records, source.postings.Accounts...), source.postings.Feeds...)
 	}
 	for index := range records {
@@ -57,27 +57,19 @@ func (x *Index) listPostings(layers []*layer) []sortedruns.Record {
 	return records
 }
 
-// listBalances returns the newest balance of each account, by hash.
+// listBalances returns the newest balance of each account, in the order of their hashes.
 func listBalances(layers []*layer) []sortedruns.Record {
-	if len(layers) == 0 {
-		return nil
+	recordCount := 0
+	for _, source := range layers {
+		recordCount += len(source.balances.Entries)
 	}
-	merged := &layers[0].balances
-	if len(layers) > 1 {
-		maxAccountCount := 0
-		for _, source := range layers {
-			maxAccountCount += len(source.balances.Entries)
-		}
-		merged = new(hashtable.New[protocol.AccountID, protocol.Amount](maxAccountCount))
-		for _, source := range slices.Backward(layers) {
-			hashtable.MergeTable(merged, &source.balances, 0)
+	records := make([]sortedruns.Record, 0, recordCount)
+	for _, source := range layers {
+		for _, entry := range source.balances.Entries {
+			records = append(records, sortedruns.Record{Key: entry.Hash, Value: uint64(entry.Value)})
 		}
 	}
-	records := make([]sortedruns.Record, len(merged.Entries))
-	for index, entry := range merged.Entries {
-		records[index] = sortedruns.Record{Key: entry.Hash, Value: uint64(entry.Value)}
-	}
-	return records
+	return sortedruns.SortDistinctRecords(records)
 }
 
 // Save flushes v, makes its files durable, and calls saveFiles to store their list. It then removes the files that only

@@ -51,6 +51,8 @@ func (s *Store) writeState(ctx context.Context, previous, state *State) error {
 		}
 		c.head, previousBalances, previousRows = table.head, table.readBalances, table.iterateStateRows()
 	}
+	// Growth by append would touch five times the memory. An eighth is for the block that exceeds maxSortedBalances.
+	c.unsorted = make([]Balance, 0, min(2*(state.Changes.ByteCount-previous.Changes.ByteCount)/settledRowBytes, uint64(s.maxSortedBalances)*9/8))
 	for reader := s.changes.NewReader(changelog.Writer{Prefix: previous.Changes.Prefix}, state.Changes.Prefix); ; {
 		encoded, err := reader.ReadEncodedRecord()
 		if encoded != nil {

@@ -18,9 +18,55 @@ const (
 	recordsPerContextCheck = 1 << 14
 )
 
-// SortRecords returns a sorted copy. Keys are uniform, so a counting sort on their high bits leaves only
-// a few records in each bucket.
+// maxInsertionSortLength is the length of a bucket up to which an insertion sort is fastest.
+const maxInsertionSortLength = 16
+
+// SortRecords returns a sorted copy.
 func SortRecords(records []Record) []Record {
+	sorted, bucketEnds := distributeRecords(records)
+	var start int32
+	for _, end := range bucketEnds {
+		bucket := sorted[start:end]
+		if start = end; len(bucket) > maxInsertionSortLength {
+			slices.SortFunc(bucket, func(left, right Record) int {
+				return cmp.Or(cmp.Compare(left.Key, right.Key), cmp.Compare(left.Value, right.Value))
+			})
+			continue
+		}
+		for index, record := range bucket {
+			for ; index > 0 && record.isLess(bucket[index-1]); index-- {
+				bucket[index] = bucket[index-1]
+			}
+			bucket[index] = record
+		}
+	}
+	return sorted
+}
+
+// SortDistinctRecords returns the first record of each key, sorted. The keys must be a keyed hash, because many different
+// ones with equal high bits take quadratic time.
+func SortDistinctRecords(records []Record) []Record {
+	distributed, _ := distributeRecords(records)
+	sorted := distributed[:0]
+	for _, record := range distributed {
+		index := len(sorted)
+		for index > 0 && sorted[index-1].Key > record.Key {
+			index--
+		}
+		if index > 0 && sorted[index-1].Key == record.Key {
+			continue
+		}
+		sorted = append(sorted, record)
+		for later := len(sorted) - 1; later > index; later-- {
+			sorted[later] = sorted[later-1]
+		}
+		sorted[index] = record
+	}
+	return sorted
+}
+
+// distributeRecords is a stable counting sort on the high bits of the keys. Those are uniform, so a bucket has few different ones.
+func distributeRecords(records []Record) (distributed []Record, bucketEnds []int32) {
 	bucketBits := max(1, bits.Len(uint(len(records)))-2)
 	offsets := make([]int32, 1<<bucketBits+1)
 	for _, record := range records {
@@ -29,23 +75,13 @@ func SortRecords(records []Record) []Record {
 	for bucket := range 1 << bucketBits {
 		offsets[bucket+1] += offsets[bucket]
 	}
-	sorted := make([]Record, len(records))
+	distributed = make([]Record, len(records))
 	for _, record := range records {
 		offset := &offsets[record.Key>>(64-bucketBits)]
-		sorted[*offset] = record
+		distributed[*offset] = record
 		*offset++
 	}
-	var start int32
-	for _, end := range offsets {
-		slices.SortFunc(sorted[start:end], func(left, right Record) int {
-			if left.Key != right.Key {
-				return cmp.Compare(left.Key, right.Key)
-			}
-			return cmp.Compare(left.Value, right.Value)
-		})
-		start = end
-	}
-	return sorted
+	return distributed, offsets
 }
 
 // rowWriter writes a table's rows in ascending order.
