@@ -20,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet/cluster"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/softhsm"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -28,6 +29,8 @@ var (
 	connectorConnections = flag.Int("connector-connections", 256, "the HTTP/2 connections of BenchmarkConnector")
 	connectorPercent     = flag.Int("connector-percent", 100, "scales each rate of BenchmarkConnector")
 	connectorDuration    = flag.Duration("connector-duration", 20*time.Second, "the duration of each load of BenchmarkConnector")
+	usesHSM              = flag.Bool("connector-hsm", false, "the connector of BenchmarkConnector signs with a key in SoftHSM")
+	hsmOutage            = flag.Duration("connector-hsm-outage", 0, "with -connector-hsm, removes the token for this time, 5 s after the connector's start")
 )
 
 // connectorLoad is an open loop of requests at a constant rate.
@@ -72,11 +75,25 @@ func startMeasuredConnector(b *testing.B) (*network, *cluster.Process) {
 	original := n.manifest.Connectors[0]
 	require.NoError(b, syscall.Kill(original.PID, syscall.SIGKILL))
 	waitForExit(b, original.PID)
+	var store *softhsm.Store
+	if *usesHSM {
+		store = n.createToken()
+		original.Command = append(original.Command, "--key", n.addTokenKey(store, protocol.RolePayment))
+	}
 	process := n.startProcess("connector", append([]string{"taskset", "--cpu-list", *connectorCores}, original.Command...)...)
 	waitUntil(b, func() error {
 		_, err := newConnectorCaller(original).sendRequest(http.MethodGet, "/healthz", "")
 		return err
 	})
+	if *usesHSM && *hsmOutage > 0 {
+		var outage sync.WaitGroup
+		b.Cleanup(outage.Wait)
+		outage.Go(func() {
+			time.Sleep(5 * time.Second)
+			defer store.RemoveTokens()()
+			time.Sleep(*hsmOutage)
+		})
+	}
 	return n, process
 }
 

@@ -96,6 +96,8 @@ func waitUntil(t testing.TB, check func() error) {
 type shell struct {
 	testing.TB
 	directory string
+	// environment is added to that of each command and process.
+	environment []string
 }
 
 func newShell(t testing.TB) *shell { return &shell{TB: t, directory: t.TempDir()} }
@@ -123,7 +125,7 @@ func (s *shell) buildCommand(format string, arguments ...any) *exec.Cmd {
 		}
 	}
 	command := exec.CommandContext(newContext(s), *binary, words...)
-	command.Dir = s.directory
+	command.Dir, command.Env = s.directory, append(os.Environ(), s.environment...)
 	return command
 }
 

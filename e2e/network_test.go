@@ -46,6 +46,9 @@ type network struct {
 // startProcess runs a long-lived process until the test ends.
 func (s *shell) startProcess(logName string, arguments ...string) *cluster.Process {
 	s.Helper()
+	if len(s.environment) > 0 {
+		arguments = slices.Concat([]string{"env"}, s.environment, arguments)
+	}
 	process, err := cluster.StartProcess(arguments, s.getPath("%s.log", logName))
 	require.NoError(s, err)
 	s.Cleanup(func() { process.Stop(stepTimeout) })

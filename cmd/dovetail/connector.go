@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
@@ -36,7 +37,7 @@ func newConnectorCommand() *cobra.Command {
 		Short: "Serve a firm's systems: payments as JSON or ISO 20022",
 		Long: `Serve a firm's systems over HTTP, until SIGINT or SIGTERM. The connector holds the firm's keys, and
 encrypts, signs, submits and retries each payment. The ledger remembers each one, so a firm may run several.
-Every caller needs a bearer token of --token-file.`,
+Every caller needs a bearer token of --token-file. Without --key, the connector only reads.`,
 		Example: `  dovetail connector --firm 3 --node https://a.example:7443 --node https://b.example:7443 \
       --genesis genesis.json --key acme/payment.pem --access-key acme/access.pem \
       --encryption-keys acme/encryption --token-file acme/connector.token --routing-table routing.csv`,
@@ -77,14 +78,25 @@ func (f *connectorFlags) buildConfig() (config connector.Config, err error) {
 	if config.TokenFile == "" || config.EncryptionKeyDirectory == "" {
 		return config, errors.New("--token-file and --encryption-keys are required")
 	}
-	if config.Client, err = f.connection.BuildSigningConfig(f.firm, protocol.RolePayment); err != nil {
+	if config.Client, err = f.buildClientConfig(); err != nil {
 		return config, err
 	}
 	config.Client.FallbackURLs, config.Client.Verifier, config.Client.OnStaleRead = f.fallbackURLs, new(verify.BlockVerifier), nil
 	return config, tokens.EnsureFile(config.TokenFile)
 }
 
+func (f *connectorFlags) buildClientConfig() (client.Config, error) {
+	if f.connection.GetKeyPath(f.firm, protocol.RolePayment) != "" {
+		return f.connection.BuildSigningConfig(f.firm, protocol.RolePayment)
+	}
+	return f.connection.BuildFirmConfig(f.firm)
+}
+
 func (f *connectorFlags) run(command *cobra.Command) error {
+	// An unset shell variable must not make a connector that is ready and cannot pay.
+	if command.Flags().Changed("key") && f.connection.KeyFile == "" {
+		return errors.New("--key is empty; omit it for a connector that only reads")
+	}
 	config, err := f.buildConfig()
 	if err != nil {
 		return err
@@ -107,6 +119,9 @@ func (f *connectorFlags) run(command *cobra.Command) error {
 	}
 	defer listener.Close()
 	address := listener.Addr().String()
+	if config.IsReadOnly() {
+		f.listen.Logger.Info("read-only: there is no --key, so payments are refused")
+	}
 	if err := cli.Printf(command, map[string]any{"event": "listening", "address": address}, "The connector of firm %d listens on %s. Its tokens are in %s.", f.firm, address, config.TokenFile); err != nil {
 		return err
 	}

@@ -152,19 +152,27 @@ func (c *Connection) BuildConfig() (config client.Config, err error) {
 	return config, nil
 }
 
-// BuildSigningConfig is BuildConfig for a client that signs with firm's key for role. From then on, a write to a closed pipe
+// BuildFirmConfig is BuildConfig for a client that acts for firm. From then on, a write to a closed pipe
 // fails instead of killing the process, so that the command can still report what it has sent.
-func (c *Connection) BuildSigningConfig(firm protocol.FirmID, role protocol.KeyRole) (client.Config, error) {
+func (c *Connection) BuildFirmConfig(firm protocol.FirmID) (client.Config, error) {
 	signal.Ignore(syscall.SIGPIPE)
 	config, err := c.BuildConfig()
 	if err != nil {
 		return config, err
 	}
 	if config.Network == (protocol.Network{}) {
-		return config, errors.New("--genesis or --devnet is required, because a signature covers the genesis hash")
+		return config, errors.New("--genesis or --devnet is required, because signatures and transfer IDs cover the genesis hash")
 	}
 	config.Firm = firm
-	config.Signer, err = c.ReadSigner(firm, role)
+	return config, nil
+}
+
+// BuildSigningConfig is BuildFirmConfig with firm's key for role.
+func (c *Connection) BuildSigningConfig(firm protocol.FirmID, role protocol.KeyRole) (client.Config, error) {
+	config, err := c.BuildFirmConfig(firm)
+	if err == nil {
+		config.Signer, err = c.ReadSigner(firm, role)
+	}
 	return config, err
 }
 

@@ -157,7 +157,7 @@ func (c *Connector) prepareInstruction(ctx context.Context, call *call, in *inst
 		in.plaintext = nil
 		return nil
 	}
-	in.denial = cmp.Or(in.denial, checkInstruction(call.token, in))
+	in.denial = cmp.Or(in.denial, checkInstruction(call.token, in), c.config.checkPaymentKey())
 	if in.denial == nil && in.statedDeadline != 0 {
 		in.refusal, in.denial = c.checkStatedDeadline(ctx, in.transfer.Kind, in.statedDeadline)
 	}

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -74,6 +75,9 @@ type readBarrier struct {
 // waitForCurrentBlock makes later reads reflect every block that was certified before the call. A validator's own head
 // may be behind by any time, and no clock can show that. A new marker's position does.
 func (p *payer) waitForCurrentBlock(ctx context.Context) error {
+	if problem := p.config.checkPaymentKey(); problem != nil {
+		return errors.New(problem.Detail)
+	}
 	timeout, err := p.readMarkerTimeout()
 	if err != nil {
 		return err

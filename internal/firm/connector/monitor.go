@@ -116,7 +116,7 @@ func (c *Connector) checkLedger(ctx context.Context) {
 		}
 	}
 	opener, ownKey, isPublished := c.keyring.GetKeys()
-	auditErr := c.auditLog.Err()
+	auditErr, signerErr := c.auditLog.Err(), c.config.checkSignerHealth()
 	switch {
 	case ctx.Err() != nil:
 		return
@@ -128,6 +128,8 @@ func (c *Connector) checkLedger(ctx context.Context) {
 		current.cause = newTokenFileProblem().Detail
 	case auditErr != nil:
 		current.cause, err = "the audit log cannot be written", auditErr
+	case signerErr != nil:
+		current.cause, err = "the HSM does not sign with the payment key", signerErr
 	case isPublished && !opener.HasKey(ownKey):
 		current.cause = customerdata.ErrKeyNotHeld.Error()
 	}

@@ -294,3 +294,19 @@ func TestUnresponsiveTokenTimesOut(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func BenchmarkTokenSigner(b *testing.B) {
+	store := softhsm.NewStore(b, "acme")
+	b.Setenv(softhsm.ConfigVariable, store.ConfigPath)
+	uri := store.FormatURI("token=acme;object=payment")
+	require.Value(Create(uri))
+	signer := require.Value(Open(uri))
+	defer clear(modulesByPath)
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			require.Value(protocol.SignDigest(signer, protocol.Hash{}))
+		}
+	})
+	require.NoError(b, signer.(*tokenSigner).module.Finalize())
+}
