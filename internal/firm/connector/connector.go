@@ -56,7 +56,7 @@ const (
 
 // Config configures a Connector.
 type Config struct {
-	// Client must have Network, Firm and a payment key.
+	// Client must have Network and Firm. Without a payment key, the connector only reads.
 	Client client.Config
 	// TokenFile has the bearer tokens of callers.
 	TokenFile string
