@@ -79,3 +79,16 @@ func TestShardThatASiblingDamagedIsNotServed(t *testing.T) {
 		t.Errorf("%d shards were served, expected only the valid one", len(f.sent))
 	}
 }
+
+func TestShardThatASiblingDamagedIsNeitherRelayedNorPassed(t *testing.T) {
+	for _, message := range []dataplane.ShardMessage{{Kind: dataplane.KindAssigned}, {Kind: dataplane.KindRelayed, Hop: dataplane.HopIntoSite}} {
+		f, codeword := newSiteFixture(t), encodePayload(faultySiblingID, 1, make([]byte, 3000))
+		f.receivePassedShard(honestSiblingID, codeword.GetShard(0))
+		message.Shard = codeword.GetShard(1)
+		message.Data[0] ^= 1
+		f.receiveBytes(faultySiblingID, dataplane.AppendMessage(nil, &message))
+		if count := f.GetStatistics().InvalidShards; count != 1 || f.relayedCount != 0 {
+			t.Errorf("with kind %#x, %d shards were invalid and %d sent on, expected 1 and 0", message.Kind, count, f.relayedCount)
+		}
+	}
+}

@@ -110,7 +110,7 @@ func (r *reception) handleShard(from *peer, message *ShardMessage) {
 	isRepairReply := shouldStore && a.repairCount > 0 && message.Kind == KindRepaired && !r.sites.isSibling(from)
 	shouldPass := (message.Hop == HopIntoSite || isRepairReply) && a.state != stateReleased && !a.passed.Has(shard.Index)
 	shouldPass = shouldPass && (isRepairReply || r.admitPass(from, shard.ComputeEncodedBytes()))
-	if shouldStore && !r.addShard(a, from, message) || (shouldRelay || shouldPass) && !shouldStore && !a.codeword.Verify(shard) {
+	if shouldStore && !r.addShard(a, from, shard, shouldRelay || shouldPass) || (shouldRelay || shouldPass) && !shouldStore && !a.codeword.Verify(shard) {
 		r.recordInvalidShard(from)
 		return
 	}
@@ -165,12 +165,12 @@ func (r *reception) findRelay(from *peer, message *ShardMessage) *peer {
 	return r.findPeer(message.Relay)
 }
 
-// addShard does not repeat the check of a distributor, because decoding authenticates the whole payload. Such a shard is never sent on unchecked.
-func (r *reception) addShard(a *assembly, from *peer, message *ShardMessage) bool {
-	if message.Hop == HopWithinSite && r.sites.monitor.PassesValidShards(from.id) {
-		return a.codeword.AddDeferred(&message.Shard)
+// addShard repeats a sibling's check only for a shard that isSentOn, because decoding authenticates the whole payload.
+func (r *reception) addShard(a *assembly, from *peer, shard *erasure.Shard, isSentOn bool) bool {
+	if !isSentOn && r.sites.monitor.PassesValidShards(from.id) {
+		return a.codeword.AddDeferred(shard)
 	}
-	return a.codeword.Add(&message.Shard)
+	return a.codeword.Add(shard)
 }
 
 func (r *reception) recordInvalidShard(from *peer) {
@@ -178,7 +178,7 @@ func (r *reception) recordInvalidShard(from *peer) {
 	r.sites.monitor.RecordInvalidShard(r.now, from.id)
 }
 
-// resumeCollecting follows a decoding that has dropped the shards at invalidIndexes. Their distributors are at fault, and not the sender.
+// resumeCollecting follows a decoding that has dropped the shards at invalidIndexes. The siblings that sent them are at fault, and not the sender.
 func (r *reception) resumeCollecting(a *assembly, invalidIndexes *erasure.IndexSet) {
 	a.origins = slices.DeleteFunc(a.origins, func(origin shardOrigin) bool {
 		if !invalidIndexes.Has(origin.index) {
