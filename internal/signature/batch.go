@@ -116,12 +116,13 @@ func resize[T any](buffer *[]T, length int) []T {
 	return *buffer
 }
 
-// VerifyBatches returns the result of VerifyBatch for each of batches. If all are valid, it makes one call.
-func VerifyBatches(batches [][]Item) []bool {
-	isAllValid := len(batches) > 1 && VerifyBatch(slices.Concat(batches...))
-	results := make([]bool, len(batches))
-	for index, items := range batches {
-		results[index] = isAllValid || VerifyBatch(items)
+// VerifyBatches returns the result of VerifyBatch for each batch of items, which are consecutive and have lengths. If all are
+// valid, it makes one call.
+func VerifyBatches(items []Item, lengths []int) []bool {
+	isAllValid := len(lengths) > 1 && VerifyBatch(items)
+	results := make([]bool, len(lengths))
+	for index, length := range lengths {
+		results[index], items = isAllValid || VerifyBatch(items[:length]), items[length:]
 	}
 	return results
 }

@@ -169,9 +169,23 @@ func TestVerifyBatchesRejectsOnlyTheBatchesWithAnInvalidSignature(t *testing.T) 
 				batches[index][index].Digest[31] ^= 1
 			}
 		}
-		batches, expected = append(batches, nil), append(expected, true)
-		if actual := signature.VerifyBatches(batches); !slices.Equal(actual, expected) {
+		expected = append(expected, true)
+		if actual := signature.VerifyBatches(slices.Concat(batches...), []int{4, 4, 4, 0}); !slices.Equal(actual, expected) {
 			t.Errorf("results are %v, expected %v", actual, expected)
+		}
+	}
+}
+
+// The sizes select each set of coefficients, and both of the library's methods.
+func TestBatchesOfEverySizeRejectOneChangedDigest(t *testing.T) {
+	items := attachHints(buildItems(900, 7))
+	for _, size := range []int{100, 400, 700, 900} {
+		batch := slices.Clone(items[:size])
+		if !signature.VerifyBatch(batch) {
+			t.Errorf("%d valid signatures were rejected", size)
+		}
+		if batch[size-1].Digest[0] ^= 1; signature.VerifyBatch(batch) {
+			t.Errorf("%d signatures with an invalid one were accepted", size)
 		}
 	}
 }

@@ -36,5 +36,5 @@ func (p *Pool) ListReceivedItems(receiver *Pool, bodies []*protocol.Transaction)
 	if err != nil {
 		return nil, err
 	}
-	return receiver.listUnverifiedItems(checked), nil
+	return receiver.appendUnverifiedItems(nil, checked), nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
@@ -152,18 +153,28 @@ type checkedBatch struct {
 	hints     hintList
 }
 
+var itemBuffers = sync.Pool{New: func() any { return new([]signature.Item) }}
+
 // verifyBatches stores those of batches whose signatures are valid, and posts an event for each.
 func (p *Pool) verifyBatches(batches []checkedBatch) {
-	itemLists := make([][]signature.Item, len(batches))
+	buffer := itemBuffers.Get().(*[]signature.Item)
+	items, itemCounts := (*buffer)[:0], make([]int, len(batches))
 	for index, checked := range batches {
-		if p.needsVerification(checked.batch.Hash) {
-			itemLists[index] = p.listUnverifiedItems(checked)
+		if start := len(items); p.needsVerification(checked.batch.Hash) {
+			items = p.appendUnverifiedItems(items, checked)
+			itemCounts[index] = len(items) - start
 		}
 	}
-	for index, isValid := range signature.VerifyBatches(itemLists) {
+	*buffer = items
+	defer func() {
+		clear(*buffer) // The hints would retain their batches.
+		itemBuffers.Put(buffer)
+	}()
+	for index, isValid := range signature.VerifyBatches(items, itemCounts) {
 		if isValid {
-			p.signatures.AddVerified(itemLists[index])
+			p.signatures.AddVerified(items[:itemCounts[index]])
 		}
+		items = items[itemCounts[index]:]
 		checked := &batches[index]
 		event := dataplane.BatchValidated{Job: checked.job}
 		if !isValid {
@@ -192,8 +203,8 @@ func (p *Pool) checkBatch(job *dataplane.ValidateBatch) (checkedBatch, error) {
 	return checkedBatch{job: job, batch: batch, described: p.describeBatch(batch), hints: hints}, err
 }
 
-// listUnverifiedItems omits the transactions whose signatures this validator checked at submission.
-func (p *Pool) listUnverifiedItems(checked checkedBatch) []signature.Item {
+// appendUnverifiedItems omits the transactions whose signatures this validator checked at submission.
+func (p *Pool) appendUnverifiedItems(items []signature.Item, checked checkedBatch) []signature.Item {
 	batch, described := checked.batch, checked.described
 	submitted := make([]*dataplane.Transaction, len(batch.Transactions))
 	p.mutex.Lock()
@@ -202,7 +213,6 @@ func (p *Pool) listUnverifiedItems(checked checkedBatch) []signature.Item {
 		entryIndex += batch.Transactions[index].EntryCount()
 	}
 	p.mutex.Unlock()
-	items := make([]signature.Item, 0, len(batch.Transactions))
 	for index := range batch.Transactions {
 		if transaction := &batch.Transactions[index]; submitted[index] == nil || !bytes.Equal(submitted[index].Body.Encoded, transaction.Encoded) {
 			item := signature.NewTransactionItem(p.network, transaction)
