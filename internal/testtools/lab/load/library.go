@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 
@@ -19,9 +20,12 @@ const fallbackCount = 2
 type library struct {
 	driver *Driver
 	client *client.Client
-	// submissions has each open *submission by its signature, and transfers each of their expectedTransfer
-	// values by the path of its lookup. They identify what the client's requests carry.
-	submissions, transfers sync.Map
+
+	// submissions has each open submission by its signature, and transfers each of their transfers. They identify
+	// what the client's requests carry.
+	mutex       sync.Mutex
+	submissions map[protocol.Signature]*submission
+	transfers   map[protocol.TransferID]expectedTransfer
 }
 
 // selectLibraryValidators returns the validators that the ingress mode gives firm, with this host's first, and two
@@ -66,7 +70,7 @@ func (d *Driver) newLibrary(firm int) (_ *library, err error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &library{driver: d}
+	l := &library{driver: d, submissions: make(map[protocol.Signature]*submission), transfers: make(map[protocol.TransferID]expectedTransfer)}
 	transport := &recordingTransport{validatorTransport: d.newValidatorTransport(httpClient.Transport), library: l}
 	httpClient.Transport = transport
 	ingress, fallbacks := d.selectLibraryValidators(firm)
@@ -77,29 +81,70 @@ func (d *Driver) newLibrary(firm int) (_ *library, err error) {
 	return l, err
 }
 
-// submit makes one call of the client for s, and records each outcome that it returns.
-func (l *library) submit(ctx context.Context, s *submission) {
-	d, transaction := l.driver, s.transaction
-	l.submissions.Store(transaction.Signature, s)
-	defer l.submissions.Delete(transaction.Signature)
-	for offset := range transaction.Transfers {
-		expected := expectedTransfer{Transfer: &transaction.Transfers[offset], firm: transaction.Firm, index: s.item.Index + uint32(offset)}
-		path := expected.formatPath()
-		l.transfers.Store(path, expected)
-		defer l.transfers.Delete(path)
+func (l *library) addSubmissions(submissions []*submission) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range submissions {
+		l.submissions[s.transaction.Signature] = s
+		for offset := range s.transaction.Transfers {
+			transfer := &s.transaction.Transfers[offset]
+			l.transfers[transfer.ID] = expectedTransfer{Transfer: transfer, firm: s.transaction.Firm, index: s.item.Index + uint32(offset)}
+		}
+	}
+}
+
+func (l *library) removeSubmissions(submissions []*submission) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range submissions {
+		delete(l.submissions, s.transaction.Signature)
+		for offset := range s.transaction.Transfers {
+			delete(l.transfers, s.transaction.Transfers[offset].ID)
+		}
+	}
+}
+
+// findLookup returns the open transfer whose lookup has urlPath, or nil.
+func (l *library) findLookup(urlPath string) *expectedTransfer {
+	var id protocol.TransferID
+	if id.UnmarshalText([]byte(path.Base(urlPath))) != nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if expected, isOpen := l.transfers[id]; isOpen && expected.formatPath() == urlPath {
+		return &expected
+	}
+	return nil
+}
+
+// libraryCall identifies the submissions that can share a call of a client.
+type libraryCall struct {
+	firm uint16
+	kind workload.Kind
+}
+
+// submit makes one call of the client for submissions of one workload.Kind, and records each outcome as the client reports it.
+func (l *library) submit(ctx context.Context, submissions []*submission) {
+	d, kind := l.driver, submissions[0].item.Kind
+	l.addSubmissions(submissions)
+	defer l.removeSubmissions(submissions)
+	transactions, pendingCounts := make([]*protocol.Transaction, len(submissions)), make([]uint16, len(submissions))
+	for index, s := range submissions {
+		transactions[index], pendingCounts[index] = s.transaction, s.item.TransferCount
 	}
 	submit := l.client.Submit
-	if s.item.Kind == workload.KindDuplicate {
+	if kind == workload.KindDuplicate {
 		submit = l.client.Resubmit
 	}
-	exchange := d.beginExchange(s.validator)
-	_, err := submit(ctx, []*protocol.Transaction{transaction}, func(outcome client.Outcome) {
-		answer := d.convertOutcome(exchange, &outcome)
+	exchange := d.beginExchange(submissions[0].validator)
+	// An error leaves a transfer without an outcome, which the checker reports as unresolved.
+	_, _ = submit(ctx, transactions, func(outcome client.Outcome) {
+		s, answer := submissions[outcome.TransactionIndex], d.convertOutcome(exchange, &outcome)
 		answer.Transfer, answer.IsLibraryResult = s.item.Index+uint32(outcome.TransferIndex), true
 		d.recordAnswers(answer)
+		if pendingCounts[outcome.TransactionIndex]--; pendingCounts[outcome.TransactionIndex] == 0 && kind != workload.KindInvalid {
+			d.finishSubmission(ctx, s)
+		}
 	})
-	// After an error the outcome is unknown, and the checker reports the transfer as unresolved.
-	if err == nil && s.item.Kind != workload.KindInvalid {
-		d.finishSubmission(ctx, s)
-	}
 }

@@ -2,12 +2,13 @@ package load
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"sync"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/history"
@@ -70,8 +71,8 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 		if err := call.identifySubmissions(t.library, request); err != nil {
 			d.recorder.RecordFailure("decode a request of the client library: %v", err)
 		}
-	} else if expected, isLookup := t.library.transfers.Load(request.URL.Path); isLookup {
-		call.lookup = new(expected.(expectedTransfer))
+	} else {
+		call.lookup = t.library.findLookup(request.URL.Path)
 	}
 	response, err := t.inner.RoundTrip(request)
 	if err != nil {
@@ -110,7 +111,7 @@ func decodeTransactions(request *http.Request) ([][]byte, error) {
 	}
 	defer body.Close()
 	var decoded client.SubmitRequest
-	err = json.NewDecoder(body).Decode(&decoded)
+	err = json.UnmarshalRead(body, &decoded)
 	return decoded.Transactions, err
 }
 
@@ -119,16 +120,16 @@ func (c *recordedCall) identifySubmissions(l *library, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	c.submissions, c.isAnswered = make([]*submission, len(transactions)), make(map[uint32]bool)
+	c.submissions, c.isAnswered = make([]*submission, len(transactions)), make(map[uint32]bool, len(transactions))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for index, encoded := range transactions {
 		var signature protocol.Signature
 		if len(encoded) < len(signature) {
 			return fmt.Errorf("transaction %d has only %d bytes", index, len(encoded))
 		}
 		copy(signature[:], encoded[len(encoded)-len(signature):])
-		if s, isOpen := l.submissions.Load(signature); isOpen {
-			c.submissions[index] = s.(*submission)
-		}
+		c.submissions[index] = l.submissions[signature]
 	}
 	return nil
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// dispatchInterval is the least time between two rounds of requests. Transactions for one validator
-	// that become due within it share a request. Their wait counts as latency.
+	// dispatchInterval is the least time between two rounds of requests. Transactions for one validator or client
+	// that become due within it share a request or a call. Their wait counts as latency.
 	dispatchInterval = time.Millisecond
 	maxRequestBytes  = 256 << 10
 	maxRequestCount  = 512 // transfers
@@ -111,8 +111,6 @@ func (d *Driver) scheduleTransactions(ctx context.Context, sender *submitter) {
 			d.samples.add(s.item)
 			if d.usesConnector(s.item) {
 				d.group.Go(func() { d.connectors[s.item.Firm].submit(ctx, s) })
-			} else if s.transaction != nil {
-				d.group.Go(func() { d.libraries[s.item.Firm].submit(ctx, s) })
 			} else {
 				sender.queue.push(&sender.queue.first, s)
 			}
@@ -145,9 +143,16 @@ func (d *Driver) dispatchSubmissions(ctx context.Context, sender *submitter) {
 				}
 			}
 		}
-		byValidator := make(map[int][]*submission)
+		byValidator, byCall := make(map[int][]*submission), make(map[libraryCall][]*submission)
 		for _, s := range append(first, retries...) {
-			byValidator[s.validator] = append(byValidator[s.validator], s)
+			if call := (libraryCall{s.item.Firm, s.item.Kind}); s.transaction != nil {
+				byCall[call] = append(byCall[call], s)
+			} else {
+				byValidator[s.validator] = append(byValidator[s.validator], s)
+			}
+		}
+		for call, submissions := range byCall {
+			d.group.Go(func() { d.libraries[call.firm].submit(ctx, submissions) })
 		}
 		for _, submissions := range byValidator {
 			for len(submissions) > 0 {
