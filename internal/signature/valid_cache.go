@@ -40,20 +40,31 @@ func (c *ValidCache) Contains(item Item) bool {
 	return exists
 }
 
-// FindInvalid has the result of the function FindInvalid. It verifies only the items that the cache lacks, and records the valid ones.
-func (c *ValidCache) FindInvalid(items []Item) (invalidIndexes []int) {
-	unknown, unknownIndexes := make([]Item, 0, len(items)), make([]int, 0, len(items))
+// FindInvalid has the result of findInvalid, which must be that of the function FindInvalid. It passes on only the items that the cache
+// lacks, and records the valid ones.
+func (c *ValidCache) FindInvalid(items []Item, findInvalid func([]Item) []int) (invalidIndexes []int) {
+	var unknown []Item
+	var unknownIndexes []int
+	var hashes []protocol.Hash
 	for index, item := range items {
-		if !c.Contains(item) {
-			unknown, unknownIndexes = append(unknown, item), append(unknownIndexes, index)
+		hash := hashItem(item)
+		if _, isKnown := c.hashes.Get(hash); !isKnown {
+			if unknown == nil {
+				restCount := len(items) - index
+				unknown, unknownIndexes, hashes = make([]Item, 0, restCount), make([]int, 0, restCount), make([]protocol.Hash, 0, restCount)
+			}
+			unknown, unknownIndexes, hashes = append(unknown, item), append(unknownIndexes, index), append(hashes, hash)
 		}
 	}
+	addHashes := func(valid []protocol.Hash) {
+		c.hashes.PutAll(len(valid), func(index int) (protocol.Hash, struct{}) { return valid[index], struct{}{} })
+	}
 	start := 0
-	for _, index := range FindInvalid(unknown) {
+	for _, index := range findInvalid(unknown) {
 		invalidIndexes = append(invalidIndexes, unknownIndexes[index])
-		c.AddVerified(unknown[start:index])
+		addHashes(hashes[start:index])
 		start = index + 1
 	}
-	c.AddVerified(unknown[start:])
+	addHashes(hashes[start:])
 	return invalidIndexes
 }

@@ -9,7 +9,7 @@ import (
 
 func TestValidCacheRecordsOnlyValidItems(t *testing.T) {
 	items, cache := buildItems(8, 2), signature.NewValidCache()
-	cache.FindInvalid(items[:4])
+	cache.FindInvalid(items[:4], signature.FindInvalid)
 	// Each invalid item differs from a cached one in one field.
 	items[3], items[5], items[7] = items[0], items[1], items[2]
 	items[3].Key[0] ^= 1
@@ -17,7 +17,7 @@ func TestValidCacheRecordsOnlyValidItems(t *testing.T) {
 	items[7].Signature[63] ^= 1
 	expected := []int{3, 5, 7}
 	for range 2 {
-		if actual := cache.FindInvalid(items); !slices.Equal(actual, expected) {
+		if actual := cache.FindInvalid(items, signature.FindInvalid); !slices.Equal(actual, expected) {
 			t.Errorf("invalid indexes are %v, expected %v", actual, expected)
 		}
 	}
@@ -36,7 +36,7 @@ func TestValidCacheSkipsVerificationOfRecordedItems(t *testing.T) {
 		t.Error("the cache recorded an item before its first read")
 	}
 	cache.AddVerified(items)
-	if invalid := cache.FindInvalid(items); invalid != nil {
+	if invalid := cache.FindInvalid(items, signature.FindInvalid); invalid != nil {
 		t.Errorf("invalid indexes are %v, expected none", invalid)
 	}
 }

@@ -98,6 +98,9 @@ type callerLimits struct {
 	// submitQueue and historyQueue belong to the server's worker pools.
 	submitQueue, historyQueue workQueue
 	cursors                   cursorArrivals
+	// retryQueue has the submissions that only the caches may answer, because submitQueue is late.
+	retryQueue workQueue
+	signatures signatureSharing
 	// reserves, of a public host, are for the operations of members that connect from it. The table's mutex guards the map.
 	reserves map[protocol.FirmID]*callerLimits
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -41,6 +40,10 @@ type submission struct {
 	bodyBuffer *[]byte
 	// requiresAllValid and certifiesRejections are wire.PreferAllValid and wire.PreferCertification.
 	requiresAllValid, certifiesRejections bool
+	// usesCaches reads, and so keeps active, the caches for retries.
+	usesCaches bool
+	// queueErr, unless nil, is the refusal of every transaction that those caches do not decide.
+	queueErr error
 }
 
 // expectation is what a waiting request keeps of a transfer.
@@ -64,15 +67,16 @@ func (s *Server) submitTransactions(c *call) error {
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
-	if err := s.checkEntry(c, wait); err != nil {
+	b := &submission{
+		call: c, server: s, requiresAllValid: c.hasPreference(wire.PreferAllValid), certifiesRejections: c.hasPreference(wire.PreferCertification),
+		usesCaches: wait < shortWait || c.hasPreference(wire.PreferResults) || s.waiters.expectsRetries(),
+	}
+	if err := b.checkEntry(wait); err != nil {
 		return err
 	}
 	maxLagBlocks := max(submitLagBlocks, s.genesis.Parameters.CountRounds(&s.ledger.Head().Header, submitLagTime))
 	if err := s.waitForHeight(c, max(c.minHeight, maxLagBlocks)-maxLagBlocks); err != nil {
 		return err
-	}
-	b := &submission{
-		call: c, server: s, requiresAllValid: c.hasPreference(wire.PreferAllValid), certifiesRejections: c.hasPreference(wire.PreferCertification),
 	}
 	defer b.unsubscribe()
 	if err := b.acceptRequest(wait > 0); err != nil {
@@ -83,7 +87,11 @@ func (s *Server) submitTransactions(c *call) error {
 	if !slices.ContainsFunc(b.outcomes, func(o wire.Outcome) bool { return o.Status != wire.StatusRefused }) {
 		return b.buildRefusal()
 	}
-	return b.respond(wait)
+	err := b.respond(wait)
+	if slices.ContainsFunc(b.outcomes, isPending) {
+		s.waiters.recordUnanswered()
+	}
+	return err
 }
 
 // buildRefusal returns the problem of a request whose transfers are all refused.
@@ -113,7 +121,11 @@ func (b *submission) acceptRequest(willWait bool) error {
 	if b.hasSmallBody() {
 		candidates, err = b.parseBody(body)
 	}
-	if err := b.worker.acquire(b.request.Context(), b.server.submitWorkers, b.selectQueue(candidates)); err != nil {
+	queue := &b.limits.retryQueue
+	if b.queueErr == nil {
+		queue = b.selectQueue(candidates)
+	}
+	if err := b.worker.acquire(b.request.Context(), b.server.submitWorkers, queue); err != nil {
 		return err
 	}
 	if !b.hasSmallBody() {
@@ -129,7 +141,7 @@ func (b *submission) acceptRequest(willWait bool) error {
 	if err != nil {
 		return err
 	}
-	if candidates, err = b.verifySignatures(candidates); err != nil {
+	if candidates, err = b.verifySignatures(candidates, willWait); err != nil {
 		return err
 	}
 	b.worker.release()
@@ -217,35 +229,6 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 		}
 	}
 	return candidates, nil
-}
-
-// signatureChunkLength is long enough for the full gain of batch verification, and short enough that a
-// large request yields the worker to others about every 10 ms.
-const signatureChunkLength = 1024
-
-func (b *submission) verifySignatures(candidates []candidate) ([]candidate, error) {
-	unverified := slices.DeleteFunc(slices.Clone(candidates), func(transaction candidate) bool { return transaction.capacityErr != nil })
-	items := make([]signature.Item, 0, min(len(unverified), signatureChunkLength))
-	for chunk := range slices.Chunk(unverified, signatureChunkLength) {
-		if len(items) > 0 {
-			if err := b.worker.yield(b.request.Context()); err != nil {
-				return nil, err
-			}
-		}
-		items = items[:0]
-		for _, transaction := range chunk {
-			items = append(items, signature.NewTransactionItem(b.server.network, transaction.Transaction))
-		}
-		for _, index := range b.server.signatures.FindInvalid(items) {
-			b.refuseTransaction(chunk[index], newProblem(wire.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
-		}
-	}
-	if err := b.verifyApprovals(unverified); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
-		return b.outcomes[transaction.offset].Status == wire.StatusRefused
-	}), nil
 }
 
 func (b *submission) subscribe(candidates []candidate) error {

@@ -25,7 +25,8 @@ func computeMaxQueueDelay(queueTimeout, wait time.Duration) time.Duration {
 }
 
 // checkEntry makes the refusals of a submission that need no byte of its body.
-func (s *Server) checkEntry(c *call, wait time.Duration) error {
+func (b *submission) checkEntry(wait time.Duration) error {
+	s, c := b.server, b.call
 	if c.request.ContentLength > wire.MaxRequestBytes {
 		return newBodyTooLargeProblem()
 	}
@@ -47,7 +48,13 @@ func (s *Server) checkEntry(c *call, wait time.Duration) error {
 		if wait > 0 && !c.hasSmallBody() && !limits.waiters.hasRoom(estimateTransferCount(c.request.ContentLength)) {
 			return newWaiterLimitProblem()
 		}
-		return s.submitWorkers.checkQueueDelay(&limits.submitQueue, computeMaxQueueDelay(s.submitWorkers.queueTimeout, wait))
+		maxDelay := computeMaxQueueDelay(s.submitWorkers.queueTimeout, wait)
+		err := s.submitWorkers.checkQueueDelay(&limits.submitQueue, maxDelay)
+		// A settled transfer returns until it is answered, so refusing it unread prolongs the overload. The caches answer it in a queue of its own.
+		if err != nil && mayBeRetry && !c.mayUseReserve && s.submitWorkers.checkQueueDelay(&limits.retryQueue, maxDelay) == nil {
+			b.queueErr, err = err, nil
+		}
+		return err
 	})
 }
 
@@ -103,8 +110,14 @@ func convertBackendError(err error) error {
 }
 
 // checkCapacity refuses the candidates for which the backend has no capacity, except those whose
-// outcome needs none.
+// outcome needs none. With b.queueErr it refuses all.
 func (b *submission) checkCapacity(candidates []candidate) []candidate {
+	if b.queueErr != nil {
+		for _, transaction := range candidates {
+			b.refuseTransaction(transaction, b.queueErr)
+		}
+		return nil
+	}
 	refusals := make(map[protocol.FirmID]error)
 	var refused []*candidate
 	for index := range candidates {

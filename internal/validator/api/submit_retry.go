@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/recent"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
@@ -29,9 +30,19 @@ func cacheOutcomes(cache *outcomeCache, outcomes []ledger.Outcome) {
 	})
 }
 
+// recordUnanswered notes a request that ended with a pending transfer, whose client will retry.
+func (t *waiterTable) recordUnanswered() { t.unansweredTime.Store(new(time.Now())) }
+
+// expectsRetries reports a recent recordUnanswered. Active caches take every signature and outcome of the ledger, which is
+// wasted while each request gets its outcomes.
+func (t *waiterTable) expectsRetries() bool {
+	unansweredTime := t.unansweredTime.Load()
+	return unansweredTime != nil && time.Since(*unansweredTime) < recent.IdleTimeout
+}
+
 // findCachedOutcome misses for a key that the caller may not read, so that the time of its lookup does not depend on the cache.
 func (b *submission) findCachedOutcome(key protocol.TransferKey) (_ ledger.Outcome, exists bool) {
-	if !b.mayAccess(key.Firm) {
+	if !b.usesCaches || !b.mayAccess(key.Firm) {
 		return ledger.Outcome{}, false
 	}
 	cached, exists := b.server.waiters.outcomes.Get(key)

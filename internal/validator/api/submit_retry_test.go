@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -136,4 +137,48 @@ func TestShortWaitLowersTheLimitOfQueueDelay(t *testing.T) {
 	new(fairqueue.Queue[struct{}, queuedRequest]).PushToFlow(&f.server.limits.operator.submitQueue, callerWeight, oldest)
 	pool.mutex.Unlock()
 	f.expectProblem(f.post("?wait_ms=500", f.sign(farExpiry, f.newTransfer(1))), client.CodeOverloaded)
+}
+
+// delayQueue makes the oldest request of queue seem to have waited for the pool's whole timeout.
+func (f *fixture) delayQueue(queue *workQueue) {
+	pool := f.server.submitWorkers
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	oldest := &fairqueue.Item[queuedRequest]{Value: queuedRequest{arrivalTime: time.Now().Add(-pool.queueTimeout)}}
+	new(fairqueue.Queue[struct{}, queuedRequest]).PushToFlow(queue, callerWeight, oldest)
+}
+
+func TestSettledRetryGetsItsResultWhileTheWorkersAreSaturated(t *testing.T) {
+	f := newFixture(t)
+	settled, unsent := f.sign(farExpiry, f.newTransfer(1)), f.sign(farExpiry, f.newTransfer(1))
+	f.certifyAndCache(settled)
+	f.delayQueue(&f.server.limits.operator.submitQueue)
+	results := decodeReply[client.SubmitResponse](f, f.post("?wait_ms=500", unsent, forgeSignature(settled), settled)).Results
+	expectEqual(t, "code of the new transfer", results[0].Code, client.CodeOverloaded)
+	expectEqual(t, "code of the forged copy", results[1].Code, client.CodeOverloaded)
+	expectEqual(t, "position of the retry", results[2].Position, protocol.Position{Height: 1})
+	expectEqual(t, "queued transactions", len(f.takeQueue(0)), 0)
+
+	f.expectProblem(f.post("?wait_ms=5000", settled), client.CodeOverloaded)
+	f.delayQueue(&f.server.limits.operator.retryQueue)
+	f.expectProblem(f.post("?wait_ms=500", settled), client.CodeOverloaded)
+}
+
+func TestCachesAreActiveOnlyAfterARequestWithoutItsOutcome(t *testing.T) {
+	f := newFixture(t)
+	settleTransfer := func() {
+		outcomes := f.startSubmit(f.sign(farExpiry, f.newTransfer(1)))
+		f.commitBlock(f.takeQueue(1)...)
+		expectEqual(t, "status", (<-outcomes).Status, client.StatusSettled)
+	}
+	settleTransfer()
+	expectEqual(t, "activity of the cache", f.server.waiters.outcomes.IsActive(), false)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	abandoned := listEncodings([]*protocol.Transaction{f.sign(farExpiry, f.newTransfer(1))})
+	_ = f.operator.Submit(ctx, abandoned, client.SubmitOptions{Wait: time.Minute, OnAcknowledge: cancel}, func(client.Outcome) {})
+	f.takeQueue(1)
+	require.WaitUntil(t, "the request has ended", f.server.waiters.expectsRetries)
+	settleTransfer()
+	expectEqual(t, "activity of the cache after a cancelled request", f.server.waiters.outcomes.IsActive(), true)
 }

@@ -27,7 +27,8 @@ type waiterTable struct {
 	height uint64
 	block  outcomeIndex
 	// outcomes gets each processed block, for retries.
-	outcomes *outcomeCache
+	outcomes       *outcomeCache
+	unansweredTime atomic.Pointer[time.Time]
 
 	mutex         sync.Mutex
 	subscriptions map[*subscription]struct{}
