@@ -36,6 +36,8 @@ const (
 type pingTrain struct {
 	sentAt    instant
 	sentBytes int
+	// lateness bounds the time from sentAt to the departure, in which the sender may have waited for a core.
+	lateness time.Duration
 }
 
 // computeRateSince returns the bytes a second that were sent between earlier and p.
@@ -48,6 +50,7 @@ func (p pingTrain) getTimestamp() instant       { return p.sentAt - 4 }
 func (p pingTrain) getPaddedTimestamp() instant { return p.sentAt - 5 }
 func (p pingTrain) getLossTimestamp() instant   { return p.sentAt - 6 }
 func (p pingTrain) getFillerTimestamp() instant { return p.sentAt - 7 }
+func (p pingTrain) getCheckTimestamp() instant  { return p.sentAt - 8 }
 
 // trainDelays are the one-way delays of a train's pings to one peer. They include the offset between the clocks.
 // The highest usually stands for the train: unlike the lowest, it does not depend on whether jitter reorders packets.
@@ -70,16 +73,29 @@ type samplePeer struct {
 	hasPaddedPong bool
 	// missingFillerPongs counts the pings among the filler that have no answer.
 	missingFillerPongs int
+	// hasCheckPong means that a later ping was answered, so the missing pongs are lost, and wait for no core on either side.
+	hasCheckPong bool
 }
 
 // linkSample measures the queue of the outbound link, from the one-way delays to a few peers.
 type linkSample struct {
-	peers      []*samplePeer
-	trains     []pingTrain // empty between two samples
-	pingCount  int
-	lastPongAt instant
+	peers  []*samplePeer
+	trains []pingTrain // empty between two samples
+	// The Driver has taken the first takenCount trains, and the first departedCount have left.
+	takenCount, departedCount int
+	pingCount                 int
+	lastPongAt                instant
+	// checkDue is the earliest time of checkOverflow's next pings.
+	checkDue instant
 	// jitter is a decaying maximum of the spread of a train's delays.
 	jitter time.Duration
+}
+
+func (s *linkSample) recordDeparture(now instant) {
+	for ; s.departedCount < s.takenCount; s.departedCount++ {
+		train := &s.trains[s.departedCount]
+		train.lateness = max(now-train.sentAt, 0)
+	}
 }
 
 // getNoise returns the usual error of the highest delay of a train.
@@ -124,7 +140,7 @@ func (c *RateControl) startSample(targetNoise time.Duration, now instant) {
 	s := &c.sample
 	c.drawSamplePeers()
 	for _, known := range s.peers {
-		known.delays, known.hasPaddedPong, known.missingFillerPongs = [2]trainDelays{}, false, 0
+		*known = samplePeer{id: known.id, session: known.session, base: known.base, baseAt: known.baseAt}
 	}
 	if s.pingCount = min(maxTrainPings, maxTotalPings/max(len(s.peers), 1)); s.jitter > 0 {
 		s.pingCount = min(max(int(s.jitter/targetNoise), minTrainPings), s.pingCount)
@@ -161,6 +177,39 @@ func (s *linkSample) hasOverflowed(known *samplePeer) bool {
 	return !known.hasPaddedPong || 2*known.delays[afterPulse].count < beforeCount || 3*fillerPongCount*s.pingCount < 2*fillerPingCount*beforeCount
 }
 
+// judgePulse returns the answered peers for which the pulse did not overflow a queue, and whether it did for at least half of them.
+// isKnown is false while that depends on pongs that may only be late.
+func (s *linkSample) judgePulse(answered []*samplePeer) (intact []*samplePeer, isOverflow, isKnown bool) {
+	lostCount := 0
+	for _, known := range answered {
+		if !s.hasOverflowed(known) {
+			intact = append(intact, known)
+		} else if known.hasCheckPong {
+			lostCount++
+		}
+	}
+	isOverflow = 2*lostCount >= len(answered)
+	return intact, isOverflow, isOverflow || 2*len(intact) > len(answered)
+}
+
+// checkOverflow pings the peers that lack pongs after a pulse, and reports whether the sample must wait for them.
+func (c *RateControl) checkOverflow(now instant) (mustWait bool) {
+	s := &c.sample
+	if len(s.trains) <= afterPulse || now >= s.trains[beforePulse].sentAt+sampleTimeout {
+		return false
+	}
+	_, _, isKnown := s.judgePulse(s.listMeasured(beforePulse))
+	if !isKnown && now >= s.checkDue {
+		s.checkDue = now + maxPause
+		for _, known := range s.peers {
+			if !known.hasCheckPong && s.hasOverflowed(known) && c.prober.GetSession(known.id) == known.session {
+				c.prober.SendPing(known.id, s.trains[beforePulse].getCheckTimestamp(), 0)
+			}
+		}
+	}
+	return !isKnown
+}
+
 func (c *RateControl) sendTrain(now instant) {
 	s := &c.sample
 	train := pingTrain{sentAt: now, sentBytes: c.pacer.sentBytes}
@@ -186,13 +235,19 @@ func (c *RateControl) RecordPong(id protocol.ValidatorID, timestamp, arrival, no
 	c.loss.recordPong(id, timestamp)
 	s := &c.sample
 	known := s.findPeer(id)
-	if known != nil && len(s.trains) > 0 && timestamp == s.trains[beforePulse].getFillerTimestamp() {
+	if known == nil || len(s.trains) == 0 {
+		return
+	}
+	switch timestamp {
+	case s.trains[beforePulse].getFillerTimestamp():
 		known.missingFillerPongs = max(known.missingFillerPongs-1, 0)
+	case s.trains[beforePulse].getCheckTimestamp():
+		known.hasCheckPong = true
 	}
 	trainIndex := slices.IndexFunc(s.trains, func(train pingTrain) bool {
 		return timestamp == train.getTimestamp() || timestamp == train.getPaddedTimestamp()
 	})
-	if known == nil || trainIndex < 0 {
+	if trainIndex < 0 {
 		return
 	}
 	delay := arrival - timestamp

@@ -33,9 +33,10 @@ type lossSample struct {
 }
 
 type lossPing struct {
-	id         protocol.ValidatorID
-	timestamp  instant
-	isAnswered bool
+	id        protocol.ValidatorID
+	timestamp instant
+	// isOvertaken means that the peer answered a later ping, so this one's pong waits for no core.
+	isAnswered, isOvertaken bool
 }
 
 // advanceLossSample starts a sample only while the link is sampled for being busy.
@@ -77,8 +78,11 @@ func (c *RateControl) sendLossPing(now instant) {
 }
 
 func (s *lossSample) recordPong(id protocol.ValidatorID, timestamp instant) {
-	if index := slices.Index(s.pings, lossPing{id: id, timestamp: timestamp}); index >= 0 {
-		s.pings[index].isAnswered = true
+	for index := range s.pings {
+		if sent := &s.pings[index]; sent.id == id {
+			sent.isAnswered = sent.isAnswered || timestamp == sent.timestamp
+			sent.isOvertaken = sent.isOvertaken || timestamp > sent.timestamp
+		}
 	}
 }
 
@@ -96,7 +100,9 @@ func (s *lossSample) recordTrain(sample *linkSample) {
 func (s *lossSample) computeLossRate() float64 {
 	sentCounts, answeredCounts := make(map[protocol.ValidatorID]float64), make(map[protocol.ValidatorID]float64)
 	for _, sent := range s.pings {
-		sentCounts[sent.id]++
+		if sent.isAnswered || sent.isOvertaken {
+			sentCounts[sent.id]++
+		}
 		if sent.isAnswered {
 			answeredCounts[sent.id]++
 		}

@@ -25,7 +25,7 @@ func TestOnlyLossThatBurstsCauseLowersTheRate(t *testing.T) {
 		control.loss = lossSample{last: pingTrain{sentAt: time.Second, sentBytes: usedRate}, trainPingCount: 100, trainPongCount: testCase.trainPongCount}
 		for id, answeredCount := range testCase.answeredCounts {
 			for index := range pingsPerPeer {
-				control.loss.pings = append(control.loss.pings, lossPing{id: protocol.ValidatorID(id), isAnswered: index < answeredCount})
+				control.loss.pings = append(control.loss.pings, lossPing{id: protocol.ValidatorID(id), isOvertaken: true, isAnswered: index < answeredCount})
 			}
 		}
 		control.finishLossSample(2 * time.Second)
@@ -35,6 +35,25 @@ func TestOnlyLossThatBurstsCauseLowersTheRate(t *testing.T) {
 		if expected := testCase.expectedRate < initialRate; control.hasShortQueue != expected {
 			t.Errorf("after %s hasShortQueue is %t, expected %t", name, !expected, expected)
 		}
+	}
+}
+
+func TestLatePongsAreNoLoss(t *testing.T) {
+	var sample lossSample
+	for index := range lossPingCount {
+		sample.pings = append(sample.pings, lossPing{id: protocol.ValidatorID(index % samplePeerCount), timestamp: instant(index + 1)})
+	}
+	for _, sent := range sample.pings[:samplePeerCount] {
+		sample.recordPong(sent.id, sent.timestamp)
+	}
+	if lossRate := sample.computeLossRate(); lossRate != 0 {
+		t.Errorf("the loss rate is %v before a later pong, expected 0", lossRate)
+	}
+	for id := range protocol.ValidatorID(samplePeerCount) {
+		sample.recordPong(id, time.Second)
+	}
+	if lossRate := sample.computeLossRate(); lossRate != 0.8 {
+		t.Errorf("the loss rate is %v after a later pong, expected 0.8", lossRate)
 	}
 }
 
@@ -53,7 +72,7 @@ func TestHeavyRandomLossRarelyLowersTheRate(t *testing.T) {
 			}
 			for index := range lossPingCount {
 				id := protocol.ValidatorID(index % samplePeerCount)
-				control.loss.pings = append(control.loss.pings, lossPing{id: id, isAnswered: random.Float64() >= lossRate})
+				control.loss.pings = append(control.loss.pings, lossPing{id: id, isOvertaken: true, isAnswered: random.Float64() >= lossRate})
 			}
 			control.finishLossSample(2 * time.Second)
 			if control.GetRate() < initialRate {

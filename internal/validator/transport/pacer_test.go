@@ -159,6 +159,9 @@ func TestSendingRateAfterAChange(t *testing.T) {
 	}{
 		{"the rate survives idle time", func(*transporttest.Conditions) {}, 10 * time.Minute, 0, 34, 41},
 		{"a slower link", func(c *transporttest.Conditions) { c.SendBytesPerSecond = 6 * megabyte }, 0, 6 * time.Second, 4, 7},
+		{"a slower link and waits for a core", func(c *transporttest.Conditions) {
+			c.SendBytesPerSecond, c.MaxCPUWait = 6*megabyte, 30*time.Millisecond
+		}, 0, 8 * time.Second, 2, 7},
 		{"a longer path", func(c *transporttest.Conditions) { c.Delay += 100 * time.Millisecond }, 0, 2 * time.Second, 34, 41},
 		{"in-order jitter", func(c *transporttest.Conditions) { c.Jitter, c.IsInOrder = 300*time.Millisecond, true }, 0, 4 * time.Second, 28, 44},
 		// A queue that is shorter than the jitter gives too weak a signal to bound the rate.

@@ -35,6 +35,8 @@ const (
 	// A pulse that raises the rate by pulseGain is repeated at once. Otherwise the interval doubles within these limits.
 	pulseGain                          = 1.1
 	minPulseInterval, maxPulseInterval = 250 * time.Millisecond, 8 * time.Second
+	// latePulseInterval replaces maxPulseInterval after a pulse that the sender itself has delayed.
+	latePulseInterval = 500 * time.Millisecond
 	// An error of worstErrorMargins times the margin leaves the rate within maxOvershoot times the link's. That limits
 	// a pulse that is short for the noise: a higher rate would overflow the queue before the next sample ends.
 	worstErrorMargins = 3
@@ -155,7 +157,7 @@ func (c *RateControl) advanceSampling(consensusBytes, bulkBytes int, now instant
 		}
 	case len(trains) > 0:
 		// The first test spares each packet the second.
-		if now-c.sample.lastPongAt >= minSampleSilence && now >= c.sample.getEndTime() {
+		if now-c.sample.lastPongAt >= minSampleSilence && now >= c.sample.getEndTime() && !c.checkOverflow(now) {
 			c.finishSample(now)
 		}
 	case now-c.previous.sentAt >= sampleIntervalPerPing*time.Duration(max(c.sample.pingCount, minTrainPings)) && pacer.GetReadyTime(Data, 0) <= now:
@@ -230,7 +232,7 @@ func (c *RateControl) finishSample(now instant) {
 	}
 	if len(answered) > 0 {
 		sample.jitter = max(sample.jitter, computeJitter(answered))
-		queueDelay = measureQueueDelay(answered, now)
+		queueDelay = max(measureQueueDelay(answered, now)-sample.trains[beforePulse].lateness, 0)
 	}
 	switch isQueued := queueDelay > maxQueueDelay+sample.getNoise(); {
 	case isQueued && drainCount == maxDrainCount:
@@ -256,6 +258,7 @@ func (c *RateControl) finishSample(now instant) {
 	}
 	c.logger.Debug("sampled the outbound link", "rate", c.pacer.bytesPerSecond, "queue_delay", queueDelay, "jitter", sample.jitter, "has_pulse", len(sample.trains) > afterPulse, "peers", len(answered))
 	c.previous, c.previousQueueDelay, sample.trains = sample.trains[0], queueDelay, sample.trains[:0]
+	sample.takenCount, sample.departedCount, sample.checkDue = 0, 0, 0
 }
 
 // drainQueue lowers the rate to what the link carried in the last interval, and to at least half of what was sent. It pauses for
@@ -288,9 +291,13 @@ func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
 	sample, oldRate := &c.sample, c.pacer.bytesPerSecond
 	before, after := sample.trains[beforePulse], sample.trains[afterPulse]
-	intact := slices.DeleteFunc(slices.Clone(answered), sample.hasOverflowed)
-	rateBeforeRise, likelyRate := c.rateBeforeRise, 0.0
-	if c.rateBeforeRise = 0; 2*len(intact) <= len(answered) {
+	intact, isOverflow, isKnown := sample.judgePulse(answered)
+	if !isKnown {
+		c.pulseDue = now + minPulseInterval
+		return
+	}
+	rateBeforeRise, likelyRate, maxInterval := c.rateBeforeRise, 0.0, maxPulseInterval
+	if c.rateBeforeRise = 0; isOverflow {
 		if c.hasSlowOverflow {
 			c.pacer.setRate(max(int(float64(oldRate)/slowPulseFactor), minSendBytesPerSecond), now)
 		}
@@ -312,6 +319,9 @@ func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
 		if newRate := int(min(provedRate, peakRateFactor*float64(oldRate))); newRate > oldRate {
 			c.rateBeforeRise = oldRate
 			c.pacer.setRate(newRate, now)
+		} else if !c.hasShortQueue && 2*(sendTime+after.lateness) > likelyDuration {
+			// The sender took longer than the link, so this pulse has measured its waits for a core.
+			maxInterval = latePulseInterval
 		} else if rateBeforeRise > 0 && likelyRate < float64(oldRate) {
 			// The rise was an error of measurement, which a standing queue would show only a round trip later.
 			c.pacer.setRate(min(oldRate, max(int(likelyRate), rateBeforeRise)), now)
@@ -322,12 +332,12 @@ func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
 	if float64(c.pacer.bytesPerSecond) >= pulseGain*float64(oldRate) {
 		c.pulseInterval = 0
 	} else {
-		c.pulseInterval = min(max(2*c.pulseInterval, minPulseInterval), maxPulseInterval)
+		c.pulseInterval = min(max(2*c.pulseInterval, minPulseInterval), maxInterval)
 		// The slowest peer is replaced, because the limit may be its own link.
 		// Every other time it is the oldest, because faulty peers would otherwise stay until they are the majority.
 		if c.replacesOldest = !c.replacesOldest; len(c.peers) > samplePeerCount {
 			replaced := sample.peers[0]
-			if !c.replacesOldest && 2*len(intact) > len(answered) {
+			if !c.replacesOldest && !isOverflow {
 				replaced = slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
 			}
 			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == replaced })

@@ -94,8 +94,13 @@ func (s *Scheduler) GetQueuedBytes(channel Channel) int { return s.readyBytes[ch
 // GetQueueDrops returns ChannelStats.QueueDrops of channel.
 func (s *Scheduler) GetQueueDrops(channel Channel) uint64 { return s.stats[channel].QueueDrops }
 
-// AdvanceRateControl is due whenever the sender wakes, before the packets of the Driver and of TakePacket.
+// AdvanceRateControl is due whenever the sender wakes, once its earlier packets have left, and before those of the Driver and of TakePacket.
 func (s *Scheduler) AdvanceRateControl(now instant) {
+	s.sample.recordDeparture(now)
+	s.sampleUplink(now)
+}
+
+func (s *Scheduler) sampleUplink(now instant) {
 	s.advanceSampling(s.countUplinkBytes(Consensus), s.countUplinkBytes(Data)+s.countUplinkBytes(Fetch), now)
 }
 
@@ -131,17 +136,22 @@ func (s *Scheduler) TakePacket(now instant) (recipient Recipient, frames []Outbo
 		s.frames[index].Message.releaseReference()
 	}
 	s.frames = s.frames[:0]
+	// The Driver's packets precede this call, so the next wake-up follows the departure of the pings.
+	if s.sample.takenCount < len(s.sample.trains) {
+		s.sample.takenCount = len(s.sample.trains)
+		s.driver.WakeSender()
+	}
 	s.releaseHeldData(now)
 	for len(s.frames) == 0 {
 		channel, isReady := s.findReadyChannel()
 		if !isReady {
-			s.AdvanceRateControl(now)
+			s.sampleUplink(now)
 			return nil, nil, s.getReleaseDeadline()
 		}
 		if s.pacer.GetReadyTime(channel, MaxDatagram) <= now {
 			recipient = s.serveTurn(channel, now)
 		} else if recipient = s.serveSibling(now); recipient == nil {
-			s.AdvanceRateControl(now)
+			s.sampleUplink(now)
 			return nil, nil, min(s.pacer.GetReadyTime(channel, s.getQuantumBytes()), s.getSiblingDeadline(now))
 		}
 	}

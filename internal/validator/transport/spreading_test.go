@@ -34,13 +34,37 @@ func TestLossAmongTheFillerShowsAShortQueue(t *testing.T) {
 		path := &fillerPath{random: rand.New(rand.NewPCG(1, 2)), fillerLossRate: lossRate}
 		path.control = new(NewRateControl(path, 0, path.random, slog.New(slog.DiscardHandler), 0))
 		path.control.SetPeers([]WeightedPeer{{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}})
-		path.control.advanceSampling(0, 0, start)
-		for _, ping := range path.answered {
-			path.control.RecordPong(ping.id, ping.timestamp, start+time.Millisecond, start+2*time.Millisecond)
+		// The second pass answers the pings that tell lost pongs from late ones.
+		for _, now := range []instant{start, start + time.Second/2} {
+			path.answered = nil
+			path.control.advanceSampling(0, 0, now)
+			for _, ping := range path.answered {
+				path.control.RecordPong(ping.id, ping.timestamp, now+time.Millisecond, now+2*time.Millisecond)
+			}
 		}
 		if path.control.advanceSampling(0, 0, start+time.Second); path.control.hasShortQueue != expected {
 			t.Errorf("after a loss of %v, hasShortQueue is %t, expected %t", lossRate, !expected, expected)
 		}
+	}
+}
+
+// The pongs of the filler, and of every later ping, wait for a core at the peers or in this validator's socket.
+func TestLatePongsShowNoShortQueue(t *testing.T) {
+	const start = time.Minute
+	path := &fillerPath{random: rand.New(rand.NewPCG(1, 2))}
+	path.control = new(NewRateControl(path, 0, path.random, slog.New(slog.DiscardHandler), 0))
+	path.control.SetPeers([]WeightedPeer{{1, 1}, {2, 1}, {3, 1}})
+	path.control.advanceSampling(0, 0, start)
+	for _, ping := range path.answered {
+		if ping.timestamp == path.control.sample.trains[beforePulse].getTimestamp() {
+			path.control.RecordPong(ping.id, ping.timestamp, start+time.Millisecond, start+2*time.Millisecond)
+		}
+	}
+	for now := start; now <= start+sampleTimeout; now += 100 * time.Millisecond {
+		path.control.advanceSampling(0, 0, now)
+	}
+	if trainCount := len(path.control.sample.trains); path.control.hasShortQueue || trainCount > 0 {
+		t.Errorf("hasShortQueue is %t with %d open trains, expected false and 0", path.control.hasShortQueue, trainCount)
 	}
 }
 

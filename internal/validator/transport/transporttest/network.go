@@ -27,6 +27,9 @@ type Conditions struct {
 	SendBytesPerSecond int
 	// QueueTime replaces the 200 ms of both queues, unless it is 0.
 	QueueTime time.Duration
+	// MaxCPUWait limits the uniform time for which each socket's Read and Write block together, as if their process waited
+	// for a core. It then runs for up to as long. Packets still arrive meanwhile.
+	MaxCPUWait time.Duration
 }
 
 const linkQueueDuration = 200 * time.Millisecond
@@ -83,6 +86,8 @@ type socket struct {
 	// Network.mutex guards the links.
 	inbound, outbound link
 	lastArrivals      map[int]time.Time // by receiver
+	// The process runs from runStart to runEnd.
+	runStart, runEnd time.Time
 }
 
 // link is a rate limit behind a tail-drop queue.
@@ -103,7 +108,26 @@ func (l *link) admitPacket(length, bytesPerSecond int, queueTime time.Duration, 
 
 func (s *socket) LocalAddress() netip.AddrPort { return GetAddress(s.index) }
 
+// waitForCore applies Conditions.MaxCPUWait.
+func (s *socket) waitForCore() {
+	n := s.network
+	n.mutex.Lock()
+	if maxWait := int64(n.conditions.MaxCPUWait); maxWait > 0 && time.Now().After(s.runEnd) {
+		s.runStart = time.Now().Add(time.Duration(n.random.Int64N(maxWait)))
+		s.runEnd = s.runStart.Add(time.Duration(n.random.Int64N(maxWait)))
+	}
+	runStart := s.runStart
+	n.mutex.Unlock()
+	time.Sleep(time.Until(runStart))
+}
+
+func (s *socket) Read(packets []transport.Packet) (int, error) {
+	s.waitForCore()
+	return s.PacketQueue.Read(packets)
+}
+
 func (s *socket) Write(packets []transport.Packet) error {
+	s.waitForCore()
 	n := s.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
