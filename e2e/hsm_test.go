@@ -25,10 +25,16 @@ func (s *shell) createToken() *softhsm.Store {
 	return store
 }
 
+// generateKey returns the public key.
+func (s *shell) generateKey(uri string) string {
+	fields := strings.Fields(s.run("keys generate %s", uri))
+	return fields[len(fields)-1]
+}
+
 // addTokenKey generates and registers a key of firm 0, and returns its URI.
 func (n *network) addTokenKey(store *softhsm.Store, role protocol.KeyRole) string {
 	uri := store.FormatURI("token=acme;object=" + role.String())
-	n.run("keys generate %s", uri)
+	n.generateKey(uri)
 	n.waitForHeight(n.administer(0, "add-key --role %s --new %s", role, uri).Position.Height, n.urls...)
 	return uri
 }
@@ -62,6 +68,11 @@ func TestFirmWorksWithAllKeysInAnHSM(t *testing.T) {
 	url, _ := n.restartWithTLS(3)
 	member := fmt.Sprintf("--node %s --tls-ca %s --access-key %s", url, n.getPath("server.crt"), access)
 	n.run("transfer send %s --genesis net/genesis.json --key %s --from F0-2 --to F2-0 --currency USD --amount 1", member, payment)
+
+	observer := n.configureObserver("observer", url)
+	observer.config.Observer.KeyFile, observer.config.Observer.TLSCAFile = store.FormatURI("token=acme;object=observer"), "server.crt"
+	observerKey := n.generateKey(observer.config.Observer.KeyFile)
+	observer.startProcess().waitForStatusLine(fmt.Sprintf("add %s to its observer_keys", observerKey))
 
 	payer := n.startConnector("payer", member+" --key "+payment)
 	var senders sync.WaitGroup
@@ -120,8 +131,7 @@ func TestMemberFileHasTheKeysThatTheFirmDirectoryNames(t *testing.T) {
 	var publicKeys []string
 	for _, role := range []string{"payment", "administration", "access"} {
 		uri := store.FormatURI("token=acme;object=" + role)
-		fields := strings.Fields(s.run("keys generate %s", uri))
-		publicKeys = append(publicKeys, fields[len(fields)-1])
+		publicKeys = append(publicKeys, s.generateKey(uri))
 		require.NoError(t, os.WriteFile(s.getPath("acme/%s.pem", role), []byte(uri+"\n"), 0o600))
 	}
 	s.run("keys init --firm-dir acme")
