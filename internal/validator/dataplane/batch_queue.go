@@ -252,8 +252,8 @@ func (q *batchQueue) updateLimit(bytesPerSecond float64, isHalted bool) {
 	q.byteLimit = min(bytesPerSecond*maxQueueWait.Seconds()+q.haltLimit, maxQueuedBytes)
 }
 
-// checkAdmission returns a refusal with cause, or nil. A firm whose transactions have not waited is never refused
-// because of another firm.
+// checkAdmission returns a refusal with cause, or nil. A flood can lower the rate and so byteLimit, so neither
+// affects a firm's guarantee: its weight's part of what the slowest supported link sends in maxQueueWait, and at least a batch.
 func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error) error {
 	flow, limit := q.queue.GetFlow(key), float64(maxQueuedBytes)
 	// The rate needs some time to follow a step in the load.
@@ -261,6 +261,7 @@ func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error)
 		limit = q.byteLimit
 	}
 	share := limit * flow.GetWeight() / max(q.backloggedWeight, flow.GetWeight())
+	share = max(share, flow.GetWeight()*minSurgeLoad*maxQueueWait.Seconds(), maxBatchBytes)
 	if flow.Len() == 0 || float64(q.getByteCount()) < limit || float64(flow.GetTotalCost()) < share {
 		return nil
 	}

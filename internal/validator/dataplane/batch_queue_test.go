@@ -38,18 +38,37 @@ func TestBatchQueueDropsLateForwardsAndKeepsSubmissions(t *testing.T) {
 func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) {
 	const rate = 100_000
 	q := newBatchQueue(newTestEnvironment(4, 1))
-	for fingerprint := range uint64(10) {
+	for fingerprint := range uint64(20) {
 		q.pushSubmission(newTestTransaction(fingerprint, 1, rate))
 	}
 	check := func(key flowKey) error { return q.checkAdmission(2*maxQueueWait, key, ErrFirmQuota) }
 	q.updateLimit(rate, false)
 	if err := check(flowKey{firm: 1}); !errors.Is(err, ErrFirmQuota) {
-		t.Errorf("a backlog of 10 s gave %v, expected ErrFirmQuota", err)
+		t.Errorf("a backlog of 20 s gave %v, expected ErrFirmQuota", err)
 	}
 	if err := errors.Join(check(flowKey{firm: 2}), q.checkOperationAdmission(1, ErrFirmQuota)); err != nil {
 		t.Errorf("another flow was refused: %v", err)
 	}
 	if q.updateLimit(rate, true); check(flowKey{firm: 1}) != nil {
 		t.Error("a transaction was refused during a halt")
+	}
+}
+
+// The rate has collapsed under the flood of firm 1, so the transactions of firm 2 wait too.
+func TestAdmissionOfAFirmWithinItsGuaranteeIgnoresTheRateAndAFlood(t *testing.T) {
+	const transactionBytes = 1000
+	for _, firmCount := range []int{4, 200} {
+		q := newBatchQueue(newTestEnvironment(firmCount, 1))
+		for fingerprint := range uint64(1000) {
+			q.pushSubmission(newTestTransaction(fingerprint, 1, 10*transactionBytes))
+		}
+		for fingerprint := uint64(1000); q.checkAdmission(time.Minute, flowKey{firm: 2}, ErrFirmQuota) == nil; fingerprint++ {
+			q.pushSubmission(newTestTransaction(fingerprint, 2, transactionBytes))
+			q.updateLimit(0, false)
+		}
+		expected := max(int(minSurgeLoad)/firmCount, maxBatchBytes)
+		if byteCount := q.getFirmByteCount(2); byteCount < expected || byteCount > expected+transactionBytes {
+			t.Errorf("one of %d firms was refused at %d bytes, expected %d", firmCount, byteCount, expected)
+		}
 	}
 }
