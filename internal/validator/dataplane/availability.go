@@ -23,6 +23,8 @@ const (
 	slowQueryInterval = 250 * time.Millisecond
 	// maxQueriesPerSample messages cover a backlog of batches.
 	maxQueriesPerSample = 4
+	// An urgent sample asks minSampleSize validators, and about recent batches one for each bytesPerQuery that arrive between two samples.
+	minSampleSize, bytesPerQuery = 2, 48 << 10
 )
 
 // evidence is what is known of how widely a batch is held. Only availability changes it.
@@ -68,6 +70,7 @@ type availability struct {
 	lastNonce    uint32
 	distrustEnds table[protocol.ValidatorID, time.Duration]
 	sampleTime   time.Duration
+	arrivedBytes meter
 }
 
 type query struct {
@@ -80,6 +83,7 @@ type query struct {
 // addBatch takes a new batch, and the time from which it is listable if its sender is trusted, or never. A trusted
 // batch is sampled only once the others should have it, given the spread of a broadcast's arrivals.
 func (a *availability) addBatch(held *heldBatch, listableTime, spread time.Duration) {
+	a.arrivedBytes.add(a.now, held.byteCount)
 	held.evidence = evidence{listableTime: never, queryTime: distantPast}
 	if listableTime != never && !a.isDistrusted(held.sender) {
 		held.evidence = evidence{listableTime: listableTime, queryTime: listableTime + spread/2, isTrusted: true}
@@ -128,7 +132,9 @@ func (a *availability) sampleBatches(batches []*heldBatch, repairTime time.Durat
 			due, isUrgent = append(due, held), isUrgent || held.isInDoubt()
 		}
 	}
-	mayHurry := isUrgent && !a.contention.IsContended()
+	// Queries that follow the load add about 5% to the packets, which even a contended CPU can afford.
+	sampleSize := min(int(a.arrivedBytes.getRate(a.now)*busyMaintenanceInterval.Seconds()/bytesPerQuery), minAnswerCount)
+	mayHurry := isUrgent && (sampleSize >= minSampleSize || !a.contention.IsContended())
 	if len(due) == 0 || !mayHurry && a.now-a.sampleTime < slowQueryInterval {
 		return false
 	}
@@ -138,8 +144,14 @@ func (a *availability) sampleBatches(batches []*heldBatch, repairTime time.Durat
 		due = due[:maxQueriesPerSample*maxListedPrefixes]
 	}
 	a.sendQueries(due)
-	if isUrgent {
-		a.sendQueries(due)
+	if !isUrgent {
+		return false
+	}
+	a.sendQueries(due)
+	// Each answer about an older batch is another chance to confirm one that only a minority holds.
+	recent := slices.DeleteFunc(slices.Clone(due), func(held *heldBatch) bool { return a.now-held.arrivalTime > repairTime/2 })
+	for range sampleSize - minSampleSize {
+		a.sendQueries(recent)
 	}
 	return mayHurry
 }

@@ -130,3 +130,18 @@ func TestBatchOfAPenalizedSenderIsDeniedAndALaggingValidatorAbstains(t *testing.
 		t.Errorf("the replies are %v, expected one with only the first batch", replies)
 	}
 }
+
+func TestHighLoadConfirmsABatchWithOneSampleEvenOnAContendedCPU(t *testing.T) {
+	for arrivedBytes, isExpected := range map[int]bool{maxBatchBytes: false, 4 << 20: true} {
+		a := &availability{environment: newTestEnvironment(100, 1)}
+		for !a.contention.IsContended() {
+			a.recordTimerDelay(slowdownUnit)
+		}
+		a.now += slowQueryInterval
+		a.addBatch(&heldBatch{byteCount: arrivedBytes}, never, 0)
+		held := newSampledBatch(a, never)
+		if runSamples(a, held, busyMaintenanceInterval, 100, 100); held.isConfirmed() != isExpected {
+			t.Errorf("after %d bytes of batches, one sample has %d answers, expected isConfirmed to be %t", arrivedBytes, held.answerCount, isExpected)
+		}
+	}
+}
