@@ -92,7 +92,8 @@ func (c *Core) maintainSending() {
 
 func (c *Core) updateRate() {
 	c.rateTime = c.now
-	c.window.setRate(c.shares.computeOwnRate(c.capacity.getRate(), c.capacity.getBaseDelay(), c.queue.hasForwards()))
+	share := c.shares.computeOwnRate(c.capacity.getRate(), c.capacity.getBaseDelay(), c.queue.hasForwards())
+	c.window.setRate(max(share, c.window.computeProvenRate()))
 }
 
 // getCutTime returns when the next batch may be cut, or never if that waits for an event.
@@ -152,6 +153,7 @@ func (c *Core) startBuild(transactions []QueuedTransaction, byteCount int) {
 	shape := erasure.Header{Length: payloadBytes, ShardCount: job.Parity.CountShards(payloadBytes)}
 	shardBytes := shape.ShardCount * shape.ComputeEncodedBytes()
 	job.flight, report.RequestsAcknowledgment = c.window.openFlight(job, computeCharge(shardBytes))
+	job.flight.senderRate = c.shares.getRate(c.self)
 	copy(job.Header.Metadata[:], codec.Encode(&report))
 	c.shares.recordBroadcast(c.self, shardBytes, report)
 	c.emit(job)

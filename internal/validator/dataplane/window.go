@@ -24,6 +24,8 @@ type flight struct {
 	job        *BuildBatch
 	hashPrefix uint64
 	charge     int
+	// senderRate is the rate of this validator's batches before it.
+	senderRate float64
 	// sendTime is never while the batch is being built. requestTime is when acknowledgments were first asked for,
 	// and probeTime when a Probe first listed it, or never.
 	sendTime, requestTime, probeTime time.Duration
@@ -49,6 +51,9 @@ type window struct {
 	pacedBytes float64
 	paceTime   time.Duration
 
+	// acknowledgedRate is the senderRate of the latest sample.
+	acknowledgedRate float64
+
 	// responders have acknowledged anything since quorumTime.
 	responders                             stakeSet
 	quorumTime, requestTime, nextProbeTime time.Duration
@@ -71,6 +76,17 @@ func (w *window) setRate(bytesPerSecond float64) {
 func (w *window) postponeSending(byteCount float64) { w.pacedBytes, w.paceTime = byteCount, w.now }
 
 func (w *window) getRate() float64 { return w.rate }
+
+// computeProvenRate returns the rate that the quorum's own answers justify, whatever this validator's reception shows: fastGain
+// times the acknowledged rate without a queue, and nothing at a queue of queueTarget.
+func (w *window) computeProvenRate() float64 {
+	age := w.now - w.capacity.latestDelayTime
+	if age > quorumDelayLifetime || !w.chain.isSteady(w.now, age+w.capacity.latestDelay) {
+		return 0
+	}
+	queueDelay := max(w.capacity.latestDelay, w.now-w.findOldestRequest()) - w.capacity.getBaseDelay()
+	return fastGain * w.acknowledgedRate * min(max(1-float64(queueDelay)/float64(queueTarget), 0), 1)
+}
 
 func (w *window) countPacedBytes() float64 {
 	return max(w.pacedBytes-w.rate*(w.now-w.paceTime).Seconds(), 0)
@@ -152,6 +168,7 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (lost
 		if w.isQuorum(f.acknowledgers.stake) {
 			if f.isSample {
 				w.capacity.recordQuorumDelay(max(w.now-f.sendTime, time.Millisecond))
+				w.acknowledgedRate = f.senderRate
 			}
 			w.releaseFlight(f)
 		}

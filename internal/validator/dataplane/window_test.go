@@ -116,3 +116,29 @@ func TestAcknowledgerListsEachBatchTwiceAndOnlyOnRequest(t *testing.T) {
 		t.Errorf("the acknowledgments are %v, expected %v", messages, expected)
 	}
 }
+
+func TestProvenRateFollowsTheQuorumsQueueAndEndsWithItsEvidence(t *testing.T) {
+	for name, test := range map[string]struct {
+		queueDelay, age time.Duration
+		hasOpenRequest  bool
+		expected        float64
+	}{
+		"no queue":              {expected: fastGain * testRate},
+		"half of the target":    {queueDelay: queueTarget / 2, expected: testRate},
+		"the target":            {queueDelay: queueTarget},
+		"an old sample":         {age: quorumDelayLifetime + time.Millisecond},
+		"an unanswered request": {age: initialBaseDelay + queueTarget, hasOpenRequest: true},
+	} {
+		w := newTestWindow(9)
+		w.sendTestBatch(1)
+		w.byPrefix[1].senderRate, w.now = testRate, w.now+initialBaseDelay+test.queueDelay
+		if w.acknowledge(6, 1); test.hasOpenRequest {
+			w.sendTestBatch(2)
+		}
+		w.applyTestBlock(1)
+		w.now += test.age
+		if rate := w.computeProvenRate(); rate != test.expected {
+			t.Errorf("%s gave a rate of %.0f, expected %.0f", name, rate, test.expected)
+		}
+	}
+}

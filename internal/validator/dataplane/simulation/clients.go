@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -60,7 +61,7 @@ func (s *simulator) createClients() {
 	s.openTransfers = make([][]*transfer, pollInterval/s.Step)
 	weight := 0.0
 	for index, f := range s.firms {
-		weight += 1 / float64(index+1)
+		weight += math.Pow(float64(index+1), -cmp.Or(s.FirmZipf, 1))
 		s.firmWeights = append(s.firmWeights, weight)
 		f.gatewayCount = min(gatewayCount, len(f.nodes))
 		f.targets = slices.Clone(f.nodes[:f.gatewayCount])

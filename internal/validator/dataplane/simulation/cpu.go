@@ -45,18 +45,39 @@ type host struct {
 	busyTime time.Duration
 	// coreTime is what one core gives it of a time slice.
 	coreTime time.Duration
+	// It does not run for pauseShare of the time, and drops lossRate of the packets for it.
+	pauseShare, lossRate float64
+	isPaused             bool
+}
+
+// updatePause reports whether the host is paused in the next time slice. A pause lasts for meanTime on average.
+func (h *host) updatePause(meanTime time.Duration) bool {
+	if h.pauseShare == 0 {
+		return false
+	}
+	probability := float64(timeSlice) / float64(meanTime)
+	if !h.isPaused {
+		probability *= h.pauseShare / (1 - h.pauseShare)
+	}
+	h.isPaused = h.isPaused != (h.nodes[0].random.Float64() < probability)
+	return h.isPaused
 }
 
 func (s *simulator) scaleCost(cost time.Duration, count int) time.Duration {
 	return time.Duration(float64(cost) * float64(count) * s.CostFactor)
 }
 
-// computeTimerDelay returns a time slice for each thread that is ahead of a waking one on its core.
-func (n *node) computeTimerDelay() time.Duration {
+// computeTimerDelay returns a time slice for each thread that is ahead of a waking one on its core, and the time by
+// which a pause of the host has overrun deadline.
+func (n *node) computeTimerDelay(deadline time.Duration) time.Duration {
 	if !n.simulator.ReportsTimerDelay {
 		return 0
 	}
-	return time.Duration(float64(len(n.host.runnable))/n.simulator.CoresPerHost) * timeSlice
+	delay := time.Duration(float64(len(n.host.runnable))/n.simulator.CoresPerHost) * timeSlice
+	if n.host.pauseShare > 0 {
+		delay += n.now - deadline
+	}
+	return delay
 }
 
 // addOverhead forgets what exceeds a second. The API's own limits are not modelled, so only the Core refuses.

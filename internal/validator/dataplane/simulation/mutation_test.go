@@ -21,6 +21,10 @@ var controls = []struct {
 		"TestFlightIsBoundedBeforeABlockIsOverdue", CheckBoundedFlight,
 	},
 	{
+		"proven_rate", "window.go", "w.acknowledgedRate = f.senderRate", "w.acknowledgedRate = 0",
+		"TestLossAtItsOwnHostDoesNotHoldBackTheLargestSender", CheckUsualLatency,
+	},
+	{
 		"late_round", "chain.go", "return now > c.getOverdueTime()", "return false",
 		"TestVotesHaveTheSharedLinksAfterAHeal", CheckUsualLatency,
 	},

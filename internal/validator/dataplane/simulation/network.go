@@ -160,7 +160,7 @@ func (s *simulator) routePacket(from *node, p packet) {
 	if !to.sharesSite(from) {
 		// The two halves of one draw decide the loss and the jitter.
 		draw := from.randomSource.Uint64()
-		if float64(uint32(draw)) < s.Network.LossRate*(1<<32) {
+		if float64(uint32(draw)) < (s.Network.LossRate+to.host.lossRate)*(1<<32) {
 			return
 		}
 		p.time += time.Duration((draw >> 32) * uint64(s.Network.Jitter) >> 32)

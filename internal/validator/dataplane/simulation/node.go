@@ -152,7 +152,7 @@ func (n *node) runTimers(start time.Duration) {
 		n.sendPackets(n.now)
 		if deadline < catchUpDeadline {
 			n.reportLag()
-			n.handleEvent(dataplane.Tick{LinkRate: float64(n.scheduler.GetRate()), Delay: n.computeTimerDelay()})
+			n.handleEvent(dataplane.Tick{LinkRate: float64(n.scheduler.GetRate()), Delay: n.computeTimerDelay(deadline)})
 		} else {
 			n.handleCatchUpEvent(catchup.TimerExpired{})
 		}

@@ -68,12 +68,14 @@ func (r *Result) obtainSecond(at time.Duration) *Second {
 	return &r.Timeline[at/time.Second]
 }
 
-func computeP99(values []time.Duration) time.Duration {
+func computeP99(values []time.Duration) time.Duration { return computeQuantile(values, 0.99) }
+
+func computeQuantile(values []time.Duration, fraction float64) time.Duration {
 	if len(values) == 0 {
 		return 0
 	}
 	slices.Sort(values)
-	return values[int(math.Ceil(0.99*float64(len(values))))-1]
+	return values[int(math.Ceil(fraction*float64(len(values))))-1]
 }
 
 func (s *simulator) summarizeLatencies() {
@@ -95,13 +97,16 @@ func (s *simulator) summarizeLatencies() {
 // ComputeP99 covers the transfers that were first sent from start until end, of the firms that isIncluded accepts,
 // or of all if it is nil.
 func (r *Result) ComputeP99(start, end time.Duration, isIncluded func(protocol.FirmID) bool) time.Duration {
-	var values []time.Duration
+	return computeP99(r.listLatencies(start, end, isIncluded))
+}
+
+func (r *Result) listLatencies(start, end time.Duration, isIncluded func(protocol.FirmID) bool) (values []time.Duration) {
 	for _, l := range r.latencies {
 		if l.sendTime >= start && l.sendTime < end && (isIncluded == nil || isIncluded(l.firm)) {
 			values = append(values, l.value)
 		}
 	}
-	return computeP99(values)
+	return values
 }
 
 // ComputeDrainTime returns the time from faultEnd to the last outcome of the seconds before end whose p99 exceeds limit.

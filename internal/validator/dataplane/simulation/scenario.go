@@ -44,6 +44,8 @@ type Scenario struct {
 	CoresPerHost, CostFactor float64
 	// StealShares has the share of time that each of the first hosts loses to other virtual machines.
 	StealShares []float64
+	// StealTime, unless it is 0, is the mean length of the pauses in which a host loses that share. Otherwise it runs slower.
+	StealTime time.Duration
 	// ReportsTimerDelay tells each Core how long a thread of its host waits for the CPU.
 	ReportsTimerDelay bool
 
@@ -51,6 +53,8 @@ type Scenario struct {
 	VoteDelay time.Duration
 
 	Phases []Phase
+	// FirmZipf is the exponent of the firms' parts of the load, or 0 for 1.
+	FirmZipf float64
 	// EndsWithLoad saves the time after the load, and omits the checks of the final state.
 	EndsWithLoad bool
 	// ClientTimeout is the time without an outcome after which a client also submits to another validator.
@@ -69,6 +73,8 @@ type Network struct {
 	// IsInOrder keeps jitter from reordering the packets between two validators.
 	IsInOrder bool
 	LossRate  float64
+	// HostLossRates has the further loss of the packets that each of the first hosts receives.
+	HostLossRates []float64
 	// FirmMegabits limits a firm's traffic with other firms. It excludes HostMegabits.
 	ValidatorMegabits, HostMegabits, FirmMegabits float64
 	// QueueTime is the depth of each link's tail-drop queue, or 0 for 200 ms. SharedQueueTime, unless it is 0, replaces it

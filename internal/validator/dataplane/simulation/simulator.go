@@ -76,7 +76,14 @@ func newSimulator(scenario Scenario) *simulator {
 		s.hosts = append(s.hosts, &host{coreTime: timeSlice})
 	}
 	for index, share := range s.StealShares {
-		s.hosts[index].coreTime -= time.Duration(share * float64(timeSlice))
+		if s.StealTime > 0 {
+			s.hosts[index].pauseShare = share
+		} else {
+			s.hosts[index].coreTime -= time.Duration(share * float64(timeSlice))
+		}
+	}
+	for index, lossRate := range s.Network.HostLossRates {
+		s.hosts[index].lossRate = lossRate
 	}
 	s.createFirms()
 	s.sortNodesByStake()
@@ -193,6 +200,9 @@ func (s *simulator) runHost(h *host) {
 	for start := s.now; start < s.now+s.Step; start += timeSlice {
 		for _, n := range h.nodes {
 			n.countReadyPackets(start + timeSlice)
+		}
+		if h.updatePause(s.StealTime) {
+			continue
 		}
 		h.scheduleThreads(s.CoresPerHost)
 		for _, n := range h.nodes {

@@ -72,13 +72,19 @@ func (n *node) startTransport() {
 	s := n.simulator
 	n.scheduler = transport.NewScheduler(n, 0, n.random, slog.New(slog.DiscardHandler), toClock(n.now))
 	n.sendTime, n.peers = n.now, make([]peer, len(s.nodes))
+	var siblings []transport.Recipient
 	weightedPeers := make([]transport.WeightedPeer, 0, len(s.nodes))
 	for _, other := range s.nodes {
 		n.peers[other.ID] = peer{stake: other.Stake, id: other.ID}
-		if other != n {
+		switch {
+		case other == n:
+		case n.sharesSite(other):
+			siblings = append(siblings, &n.peers[other.ID])
+		default:
 			weightedPeers = append(weightedPeers, transport.WeightedPeer{ID: other.ID, Weight: float64(other.Stake)})
 		}
 	}
+	n.scheduler.SetSiblings(siblings)
 	n.scheduler.SetPeers(weightedPeers)
 }
 
