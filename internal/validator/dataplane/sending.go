@@ -193,7 +193,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 		// The proposal's own hop covers the rest of the batch's two.
 		listableTime, prefix := c.now+c.reception.conditions.spread/2, GetHashPrefix(event.Batch.Hash)
 		// This validator holds its own batch even if no shard of it passes a full link.
-		if job.hasBacklog || c.capacity.isSurging() || c.capacity.latestDelay > c.capacity.getTargetDelay() {
+		if job.hasBacklog || c.capacity.isSurging() || c.window.computeQuorumDelay() > c.capacity.getTargetDelay() {
 			listableTime = never
 		}
 		c.window.refundFlight(job.flight, 1-float64(event.Batch.ByteCount)/float64(job.byteCount))

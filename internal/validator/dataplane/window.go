@@ -84,7 +84,7 @@ func (w *window) computeProvenRate() float64 {
 	if age > quorumDelayLifetime || !w.chain.isSteady(w.now, age+w.capacity.latestDelay) {
 		return 0
 	}
-	queueDelay := max(w.capacity.latestDelay, w.now-w.findOldestRequest()) - w.capacity.getBaseDelay()
+	queueDelay := w.computeQuorumDelay() - w.capacity.getBaseDelay()
 	return fastGain * w.acknowledgedRate * min(max(1-float64(queueDelay)/float64(queueTarget), 0), 1)
 }
 
@@ -127,6 +127,11 @@ func (w *window) findOldestRequest() time.Duration {
 		oldest = min(oldest, f.requestTime)
 	}
 	return oldest
+}
+
+// computeQuorumDelay returns the latest one, or the age of an unanswered request if that is more.
+func (w *window) computeQuorumDelay() time.Duration {
+	return max(w.capacity.latestDelay, w.now-w.findOldestRequest())
 }
 
 // refundFlight returns the share of its charge that the build has dropped.

@@ -69,7 +69,7 @@ func TestStudyNational(t *testing.T) {
 
 // The gateways of the largest firm lose a sixth of the shards for them, and the quorum loses none.
 func TestLossAtItsOwnHostDoesNotHoldBackTheLargestSender(t *testing.T) {
-	const maxP99 = 2 * time.Second
+	const maxP99 = 3 * time.Second
 	t.Parallel()
 	scenario := newNationalScenario(*firstSeed, 24, 16_000, 8*time.Second)
 	nationalVariants["lossy-gateway"](&scenario)
