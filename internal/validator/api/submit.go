@@ -164,8 +164,9 @@ func (b *submission) acceptRequest(willWait bool) error {
 	return nil
 }
 
-// backendChunkLength bounds one call of the backend, which holds a lock that its receive goroutine needs.
-const backendChunkLength = 64
+// backendChunkLength bounds one call of the backend, which holds a lock that its receive goroutine needs. That many
+// transactions fill the largest batch, so a shorter request is not split.
+const backendChunkLength = 256
 
 // flushAdmitted passes b.admitted to the backend.
 func (b *submission) flushAdmitted() {

@@ -108,7 +108,8 @@ func (c *Core) Handle(now time.Duration, event Event) []Action {
 	if now >= c.forwarder.getFlushTime() {
 		c.forwarder.flush(c.reception.conditions.jitter)
 	}
-	for c.freeWorkerCount > 0 && c.startJob() {
+	submitted, _ := event.(TransactionSubmitted)
+	for !submitted.HasSuccessor && c.freeWorkerCount > 0 && c.startJob() {
 		c.freeWorkerCount--
 	}
 	return c.actions

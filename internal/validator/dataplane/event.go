@@ -66,7 +66,11 @@ type MessageReceived struct {
 
 // TransactionSubmitted carries a transaction with a valid signature that Core.CheckAdmission accepted. The
 // Core retries it until it is certified or can take no position.
-type TransactionSubmitted struct{ Transaction *Transaction }
+type TransactionSubmitted struct {
+	Transaction *Transaction
+	// HasSuccessor postpones jobs until the next event. A batch that was cut within a request would leave the rest waiting for the next cut.
+	HasSuccessor bool
+}
 
 // BatchBuilt answers BuildBatch. Batch and Codeword are nil if no transaction remained, or if Err is not.
 type BatchBuilt struct {

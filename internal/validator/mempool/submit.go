@@ -81,7 +81,8 @@ func (p *Pool) SubmitAll(bodies []*protocol.Transaction) []error {
 	defer p.mutex.Unlock()
 	for index, transaction := range transactions {
 		entryCount := transaction.Body.EntryCount()
-		errs[index], isUsed = p.submitTransaction(allowances, transaction, isUsed[:entryCount]), isUsed[entryCount:]
+		event := dataplane.TransactionSubmitted{Transaction: transaction, HasSuccessor: index+1 < len(transactions)}
+		errs[index], isUsed = p.submitTransaction(allowances, event, isUsed[:entryCount]), isUsed[entryCount:]
 	}
 	return errs
 }
@@ -106,7 +107,8 @@ func mayUseID(transaction *protocol.Transaction, index int) bool {
 }
 
 // submitTransaction takes whether each of the transaction's IDs has a position. It needs p.mutex.
-func (p *Pool) submitTransaction(allowances *ledger.Allowances, transaction *dataplane.Transaction, isUsed []bool) error {
+func (p *Pool) submitTransaction(allowances *ledger.Allowances, event dataplane.TransactionSubmitted, isUsed []bool) error {
+	transaction := event.Transaction
 	if p.ctx.Err() != nil {
 		return ErrClosed
 	}
@@ -116,7 +118,7 @@ func (p *Pool) submitTransaction(allowances *ledger.Allowances, transaction *dat
 			return err
 		}
 	}
-	p.handleEvent(dataplane.TransactionSubmitted{Transaction: transaction})
+	p.handleEvent(event)
 	return nil
 }
 
