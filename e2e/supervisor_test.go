@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestSupervisorReadsEveryFirmAndPaysNothingUntilItsRemoval(t *testing.T) {
@@ -37,6 +38,9 @@ func TestSupervisorReadsEveryFirmAndPaysNothingUntilItsRemoval(t *testing.T) {
 			t.Errorf("'%s' lacks %q:\n%s", command, expected, output)
 		}
 	}
+	message := require.Value(n.newSigningClient(0, protocol.RolePayment).Send(newContext(t), protocol.NewMessage(client.NewTransferID(), 0, 1, []byte("content"))))
+	n.requireOutput("a message from firm 0 to firm 1", "transfer get --firm 0 %s %s", message.ID, connect(message.Position.Height))
+	n.requireFailure("has no encryption key of firm 1", "recall list --firm 1 %s", flags)
 	// It cannot even submit what a firm's key has signed, and as a payment key it is unknown.
 	payment := "transfer send --from F0-0 --to F1-0 --currency USD --amount 1"
 	n.requireFailure("only reads", "%s %s --key net/firms/0/payment.pem", payment, flags)

@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"errors"
-	"fmt"
-)
+import "fmt"
 
 // A message is an entry that moves no money. Its reference is content for one other firm, which the sender encrypts. Every validator
 // reads the other fields, so they name only the two firms: no account, amount or payment.
@@ -22,8 +19,6 @@ func (t *Transfer) validateMessageFields() error {
 		return fmt.Errorf("a message has amount %d and currency %s, expected 0 and %s", t.Amount, t.Currency, NoCurrency)
 	case t.Debit.Number() != 0 || t.Credit.Number() != 0:
 		return fmt.Errorf("a message is from %s to %s, expected account number 0 of both firms", t.Debit, t.Credit)
-	case len(t.Reference) == 0:
-		return errors.New("a message has an empty reference, expected its content")
 	}
 	return nil
 }

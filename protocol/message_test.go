@@ -16,7 +16,6 @@ func TestMessageNamesNoAccountAmountOrPayment(t *testing.T) {
 		"from F1-1":            func(message *protocol.Transfer) { message.Debit++ },
 		"to F2-1":              func(message *protocol.Transfer) { message.Credit++ },
 		"are the same":         func(message *protocol.Transfer) { message.Credit = message.Debit },
-		"empty reference":      func(message *protocol.Transfer) { message.Reference = nil },
 		"4096":                 func(message *protocol.Transfer) { message.Reference = make([]byte, protocol.MaxReferenceBytes+1) },
 		"return_of":            func(message *protocol.Transfer) { message.ReturnOf = &message.ID },
 		"reserve_until_ms":     func(message *protocol.Transfer) { message.ReserveUntil = 1 },

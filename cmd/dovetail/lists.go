@@ -20,8 +20,8 @@ func printElements[T any](command *cobra.Command, elements []T, writeText func(i
 	return nil
 }
 
-// addListFlags makes command call printPage for each page up to the head.
-func addListFlags(command *cobra.Command, printPage func(context.Context, *client.Client, client.ListQuery) (client.Checkpoint, error)) {
+// addListFlags makes command call printPage for each page up to the head, and returns the connection of its flags.
+func addListFlags(command *cobra.Command, printPage func(context.Context, *client.Client, client.ListQuery) (client.Checkpoint, error)) *cli.Connection {
 	var connection cli.Connection
 	var query client.ListQuery
 	connection.AddFlags(command)
@@ -36,4 +36,5 @@ func addListFlags(command *cobra.Command, printPage func(context.Context, *clien
 			query = client.ListQuery{Cursor: progress.Next}
 		}
 	})
+	return &connection
 }

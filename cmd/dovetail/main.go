@@ -24,6 +24,7 @@ func newRootCommand() *cobra.Command {
 		newTransferCommand(),
 		newReservationCommand(),
 		newQueueCommand(),
+		newRecallCommand(),
 		newGroupCommand(),
 		newAgentCommand(),
 		newAccountCommand(),

@@ -58,6 +58,8 @@ func describePayment(transfer *protocol.Transfer) string {
 	switch transfer.Kind {
 	case protocol.TransferFunding:
 		return fmt.Sprintf("funding of %s to %s", amount, transfer.Credit)
+	case protocol.TransferMessage:
+		return fmt.Sprintf("a message from firm %d to firm %d", transfer.Debit.Firm(), transfer.Credit.Firm())
 	case protocol.TransferDefunding:
 		return fmt.Sprintf("defunding of %s from %s", amount, transfer.Debit)
 	}

@@ -206,7 +206,9 @@ func (p *provenTransfer) writeText(output io.Writer) {
 	transfer := &p.Transfer
 	fmt.Fprintf(output, "The receipt is valid.\n  result      %s\n", p.Result)
 	fmt.Fprintf(output, "  transfer    %s of firm %d\n", transfer.ID, p.Firm)
-	fmt.Fprintf(output, "  payment     %d minor units of %s from %s to %s\n", transfer.Amount, transfer.Currency, transfer.Debit, transfer.Credit)
+	if transfer.Kind != protocol.TransferMessage {
+		fmt.Fprintf(output, "  payment     %d minor units of %s from %s to %s\n", transfer.Amount, transfer.Currency, transfer.Debit, transfer.Credit)
+	}
 	if transfer.Kind != protocol.TransferPlain {
 		fmt.Fprintf(output, "  kind        %s: %s\n", transfer.Kind, describePayment(transfer))
 	}

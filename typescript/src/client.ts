@@ -2,7 +2,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { account, checkFormat, id, u16 } from './codec.js';
 import { computeEpoch, type Network } from './network.js';
 import {
-  accountParser, blockPageParser, epochSnapshotParser, openTransferPageParser, pendingFeedPageParser, problemParser, receiptHeightParser, statusParser, submissionParser,
+  accountParser, blockPageParser, epochSnapshotParser, openTransferPageParser, pendingFeedPageParser, problemParser, receiptHeightParser, registryParser, returnedAmountParser, statusParser, submissionParser,
   transferRecordParser, type Account, type OpenTransfer, type Outcome, type PendingFeedPage, type Status, type TransferRecord,
 } from './responses.js';
 import { historyProofParser, provenEntryParser, type HistoryProof, type ChainRecord, type ProvenEntry } from './structures.js';
@@ -159,13 +159,32 @@ export class Client {
     }
     for (; ; await sleep(RETRY_DELAY_MS, undefined, { signal })) {
       try {
-        const ending = transferRecordParser.parse(await this.#getJson(`${formatTransferPath(firm, transferId)}/ending`, { wait_ms: WAIT_MS }, signal), 'response');
-        this.#observeHeight(ending.position?.height);
-        return ending;
+        return await this.getEnding(firm, transferId, signal, WAIT_MS);
       } catch (error) {
         if (!(error instanceof ApiError && error.code === 'not_found')) throw error;
       }
     }
+  }
+
+  /** As waitForEnding, but throws ApiError with the code `not_found` if the transfer is still open after `waitMs`. */
+  async getEnding(firm: number, transferId: string, signal: AbortSignal, waitMs = 0): Promise<TransferRecord> {
+    const ending = transferRecordParser.parse(await this.#getJson(`${formatTransferPath(firm, transferId)}/ending`, { wait_ms: waitMs }, signal), 'response');
+    this.#observeHeight(ending.position?.height);
+    return ending;
+  }
+
+  /** Returns the sum of the settled returns of a transfer of the paying firm `firm`. */
+  async getReturnedAmount(firm: number, transferId: string, signal: AbortSignal): Promise<string> {
+    const { amount, height } = returnedAmountParser.parse(await this.#getJson(`${formatTransferPath(firm, transferId)}/returned`, {}, signal), 'response');
+    this.#observeHeight(height);
+    return amount;
+  }
+
+  /** Returns the X25519 key of each firm that has published one, in hexadecimal. */
+  async getEncryptionKeys(signal: AbortSignal): Promise<Map<number, string>> {
+    const { firms, height } = registryParser.parse(await this.#getJson('/v1/registry', {}, signal), 'response');
+    this.#observeHeight(height);
+    return new Map(firms.flatMap(({ id: firm, encryption_key: key }) => (key === undefined ? [] : [[firm, key] as const])));
   }
 
   /** The account's available funds are its `balance` and `credit_limit`, less `reserved`. */

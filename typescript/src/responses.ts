@@ -30,6 +30,8 @@ export const statusParser = defineOpenObject({ height: u64, block_hash: hash, le
 export const blockPageParser = defineOpenObject({ blocks: defineArray(recordParser) });
 export const epochSnapshotParser = defineOpenObject({ snapshot: snapshotCodec });
 export const accountParser = defineOpenObject({ currency, balance: amount, credit_limit: amount, reserved: defineDefault(amount, '0'), height: u64 });
+export const returnedAmountParser = defineOpenObject({ amount, height: u64 });
+export const registryParser = defineOpenObject({ height: u64, firms: defineArray(defineOpenObject({ id: u16, encryption_key: defineOptional(hash) })) });
 const openTransferParser = defineOpenObject({ position: positionParser, transfer: transferCodec });
 /** A page has `reservations` or `payments`. */
 export const openTransferPageParser = defineOpenObject({ height: u64, next: optionalText, reservations: defineArray(openTransferParser), payments: defineArray(openTransferParser) });

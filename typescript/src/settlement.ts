@@ -8,7 +8,7 @@ import { EXTERNAL_ACCOUNT, headerCodec, plainTransferCodec, transferCodec, type 
 import { signEnvelope, type TransactionRequest } from './transaction.js';
 
 const MAX_GROUP_LEGS = 64;
-const RETURNABLE_KINDS = new Set<Transfer['kind']>([undefined, 'leg', 'post', 'queueable', 'settlement']);
+export const RETURNABLE_KINDS = new Set<Transfer['kind']>([undefined, 'leg', 'post', 'queueable', 'settlement']);
 
 const approvalCodec = defineStruct({ firm: u16, public_key: defineBytes(32), signature: defineBytes(64) });
 const legsCodec = defineList(plainTransferCodec, MAX_GROUP_LEGS);

@@ -33,7 +33,7 @@ export function obeysTransferLimits(transfer: Transfer): boolean {
   if (kind === 'queueable' && BigInt(transfer.amount) > MAX_QUEUEABLE_AMOUNT) return false;
   if (kind === 'funding' && debit !== EXTERNAL_ACCOUNT) return false;
   if (kind === 'defunding' && credit !== EXTERNAL_ACCOUNT) return false;
-  if (kind === 'message') return transfer.amount === '0' && transfer.currency === 'XXX' && transfer.reference !== '' && debit.endsWith('-0') && credit.endsWith('-0') && debit !== credit;
+  if (kind === 'message') return transfer.amount === '0' && transfer.currency === 'XXX' && debit.endsWith('-0') && credit.endsWith('-0') && debit !== credit;
   return BigInt(transfer.amount) > 0n && debit !== credit;
 }
 
@@ -58,7 +58,7 @@ export function signEnvelope(
   };
   checkFormat(transfers.length > 0, 'transaction.transfers', 'a nonempty array');
   for (const [index, transfer] of transfers.entries()) {
-    checkFormat(obeysTransferLimits(transfer), `transaction.transfers[${index}]`, 'a positive amount, at most 2^50 if it is queueable, between two different accounts, or a message with content for another firm');
+    checkFormat(obeysTransferLimits(transfer), `transaction.transfers[${index}]`, 'a positive amount, at most 2^50 if it is queueable, between two different accounts, or a message for another firm');
   }
   const encodedBody = concatBytes(
     u8.encode(encodedAttachments === undefined ? 1 : 2),

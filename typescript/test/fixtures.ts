@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
-import { parseGenesis, type Approval, type ChainRecord, type FailureCode, type Receipt, type Snapshot, type Transfer } from '../src/index.js';
+import { parseGenesis, type Approval, type ChainRecord, type FailureCode, type RecallRequest, type Receipt, type Snapshot, type Transfer } from '../src/index.js';
 
 type TextFields<Name extends string> = Record<Name, string>;
 type NumberFields<Name extends string> = Record<Name, number>;
@@ -56,6 +56,7 @@ interface Vectors {
   version_4_chain_digests: Vectors['chain_digests'];
   version_4_chain_cases: Vectors['chain_cases'];
   version_4_receipt_cases: Vectors['receipt_cases'];
+  recall_contents: { content: RecallRequest; encoded: string }[];
   pending_transactions: TransactionVector[];
   pending_receipt_cases: Vectors['receipt_cases'];
   ledger_endings: (TextFields<'name' | 'content_hash' | 'salt'> & { firm: number; position: NumberFields<'height' | 'index'>; transfer: Transfer })[];

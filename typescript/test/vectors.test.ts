@@ -36,7 +36,7 @@ test('every section of the vector file is nonempty and has a test', () => {
   const testedSections = [
     'bls', 'chain', 'chain_cases', 'chain_digests', 'ed25519', 'genesis',
     'history_chain', 'history_chain_cases', 'history_chain_digests', 'history_receipt_cases', 'ledger_endings', 'merkle',
-    'pending_receipt_cases', 'pending_transactions', 'receipt_cases', 'seat_counts',
+    'pending_receipt_cases', 'pending_transactions', 'recall_contents', 'receipt_cases', 'seat_counts',
     'settlement_receipt_cases', 'settlement_transactions', 'sortition', 'transactions',
     'upgrade', 'upgrade_actions', 'upgrade_chain', 'upgrade_chain_cases', 'upgrade_chain_digests', 'upgrade_receipt_cases',
     'version_4_chain', 'version_4_chain_cases', 'version_4_chain_digests', 'version_4_receipt_cases',

@@ -57,6 +57,8 @@ func checkInstruction(t *tokens.Token, in *instruction) *client.Problem {
 	switch {
 	case transfer.Kind.IsAnswer(): // It spends none of the firm's money.
 		return t.CheckReservation(tokens.RightAnswer, transfer)
+	case transfer.Kind == protocol.TransferMessage: // Package recalls checks the account of its original.
+		return t.CheckRight(tokens.RightRecall)
 	case transfer.Kind == protocol.TransferCancellation:
 		return cmp.Or(t.CheckRight(tokens.RightPay), t.CheckAccount(transfer.Debit))
 	case in.original != nil:

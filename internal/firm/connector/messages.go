@@ -82,7 +82,7 @@ func (c *Connector) postMessage(call *call) error {
 	if err != nil {
 		return problems.New(client.CodeInvalidRequest, "%v", err)
 	}
-	if problem := call.token.CheckRight(tokens.AnyPaymentRight); problem != nil && message.Kind != iso20022.KindStatusReport {
+	if problem := call.token.CheckRight(tokens.AnyPaymentRight); problem != nil && message.Kind != iso20022.KindStatusReport && !message.Kind.IsRecall() {
 		return problem
 	}
 	if call.queueTerms.QueueUntil != 0 && (!message.Kind.IsPayment() || message.Kind == iso20022.KindReturn) {
@@ -95,6 +95,8 @@ func (c *Connector) postMessage(call *call) error {
 		return fault.writeResponse(call, report)
 	case message.Kind == iso20022.KindStatusReport:
 		return c.answerInstantPayments(call, message, report, wait)
+	case message.Kind.IsRecall():
+		return c.sendRecallDocument(call, message, report, wait)
 	case message.Kind == iso20022.KindStatusRequest:
 		if statuses, err = c.answerStatusRequests(call, message); err != nil {
 			return err

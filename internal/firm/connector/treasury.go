@@ -151,7 +151,8 @@ func (c *Connector) readRejectedPage(call *call, query client.ListQuery) (_ *Rej
 	}
 	response, outage := &RejectedPage{Next: page.Next, HasMore: page.HasMore}, new(delivery.LookupOutage)
 	for index, record := range page.Transfers {
-		if record.Transfer == nil || markers.IsMarker(record.Transfer) || record.Transfer.Kind.IsSignedEnding() || !call.token.HasAccount(tokens.GetControlledAccount(record.Transfer)) {
+		if record.Transfer == nil || markers.IsMarker(record.Transfer) || record.Transfer.Kind.IsSignedEnding() || record.Transfer.Kind == protocol.TransferMessage ||
+			!call.token.HasAccount(tokens.GetControlledAccount(record.Transfer)) {
 			continue
 		}
 		rejected, err := c.delivery.ReadMovement(ctx, &client.Movement{Position: record.Position, Timestamp: record.Timestamp, Transfer: record.Transfer}, outage)

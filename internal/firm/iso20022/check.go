@@ -98,7 +98,7 @@ func (c checker) checkChildren(parent *element, parentType *complexType, isCarri
 		if child.name == c.skipped {
 			continue
 		}
-		if reason := (checker{isStored: c.isStored}).checkElement(child, definition, isHonored); reason != nil {
+		if reason := c.checkElement(child, definition, isHonored); reason != nil {
 			return reason
 		}
 	}
@@ -142,6 +142,8 @@ func (m *Message) checkSharedElements(isStored bool) *Reason {
 	reason := cmp.Or(checker{isStored: isStored, skipped: m.layout.transaction}.checkChildren(m.body, complexTypes[m.layout.bodyType], false),
 		checkRequired(m.header, m.layout.requiredHeader...))
 	switch {
+	case reason == nil && m.Kind.IsRecall() && m.checkRecalledGroup() != nil:
+		return m.checkRecalledGroup()
 	case reason != nil || isStored:
 		return reason
 	case m.header.getText("SttlmInf", "SttlmMtd") == "COVE":
@@ -158,7 +160,7 @@ func (m *Message) checkSharedElements(isStored bool) *Reason {
 
 // Check returns the reason to reject the whole message, or nil.
 func (m *Message) Check() *Reason {
-	if m.sharedReason != nil && (m.sharedReason.Code == ReasonInvalidFormat || m.Kind.IsPayment() && !m.hasRefusedSettlement()) {
+	if m.sharedReason != nil && (m.sharedReason.Code == ReasonInvalidFormat || m.Kind.IsRecall() || m.Kind.IsPayment() && !m.hasRefusedSettlement()) {
 		return m.sharedReason
 	}
 	return m.checkTotals()
@@ -179,6 +181,9 @@ func (t *Transaction) CheckStored() *Reason {
 func (m *Message) checkTotals() *Reason {
 	if len(m.Transactions) == 0 {
 		return NewReason(ReasonMissingElement, "the message has no %s; each transaction must be listed", m.layout.transaction)
+	}
+	if count := m.body.getText("CtrlData", "NbOfTxs"); count != "" && strings.TrimLeft(count, "0") != strconv.Itoa(len(m.Transactions)) {
+		return NewReason(ReasonInvalidCount, "NbOfTxs is %.20q, but the message has %d", count, len(m.Transactions))
 	}
 	if !m.Kind.IsPayment() {
 		return nil

@@ -39,6 +39,7 @@ var (
 	federalWrapperNames   = map[Kind]string{
 		KindCreditTransfer: "CustomerCreditTransfer", KindInstitutionTransfer: "InstitutionCreditTransfer",
 		KindReturn: "PaymentReturn", KindStatusRequest: "PaymentStatusRequest", KindStatusReport: "PaymentStatus",
+		KindRecall: "ReturnRequest", KindRecallAnswer: "ReturnRequestResponse",
 	}
 )
 

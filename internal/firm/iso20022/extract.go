@@ -11,6 +11,8 @@ import (
 func (t *Transaction) ExtractDocument() []byte {
 	if m := t.message; len(m.Transactions) == 1 && m.plainSource != nil {
 		return m.plainSource
+	} else if m.Kind.IsRecall() {
+		return t.encodeRecallDocument()
 	}
 	return t.encodeDocument(t.extractHeader(), t.element)
 }

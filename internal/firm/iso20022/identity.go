@@ -89,7 +89,7 @@ func (t *Transaction) readOriginal(group References) Description {
 		SettlementDate: cmp.Or(source.getText("OrgnlIntrBkSttlmDt"), copied.getText("IntrBkSttlmDt")),
 		DebtorAgent:    readAgent(copied.findChild("DbtrAgt")), CreditorAgent: readAgent(copied.findChild("CdtrAgt")),
 	}
-	if !t.Kind().IsPayment() {
+	if !t.Kind().IsPayment() && !t.Kind().IsRecall() {
 		original.ClearingReference = source.getText("ClrSysRef")
 	}
 	if amount := cmp.Or(source.findChild("OrgnlIntrBkSttlmAmt"), copied.findChild("IntrBkSttlmAmt")); amount != nil {
@@ -164,6 +164,9 @@ func (t *Transaction) EncodeCanonicalForm() []byte {
 			digest = m.computeElementDigest(own)
 		}
 		form = append(form, digest[:]...)
+	}
+	if m.Kind.IsRecall() {
+		return t.appendRecallForm(form)
 	}
 	return form
 }

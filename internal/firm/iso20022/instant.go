@@ -25,11 +25,7 @@ func (t *Transaction) GetStatus() (code, groupCode StatusCode, reason Reason) {
 		group = nil
 	}
 	source := cmp.Or(t.element.findChild("StsRsnInf"), group.findChild("StsRsnInf"))
-	texts := []string{source.getText("Rsn", "Prtry")}
-	for _, line := range source.listChildren("AddtlInf") {
-		texts = append(texts, line.getText())
-	}
 	groupCode = StatusCode(group.getText("GrpSts"))
-	reason = Reason{Code: ReasonCode(strings.Clone(source.getText("Rsn", "Cd"))), Text: joinTexts(texts, " ")}
+	reason = Reason{Code: ReasonCode(strings.Clone(source.getText("Rsn", "Cd"))), Text: joinReasonTexts(source)}
 	return cmp.Or(StatusCode(t.element.getText("TxSts")), groupCode), groupCode, reason
 }

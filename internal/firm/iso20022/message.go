@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -19,6 +20,8 @@ const (
 	KindReturn              Kind = "pacs.004"
 	KindStatusRequest       Kind = "pacs.028"
 	KindStatusReport        Kind = "pacs.002"
+	KindRecall              Kind = "camt.056"
+	KindRecallAnswer        Kind = "camt.029"
 )
 
 // IsPayment reports whether a message of this kind has amounts to pay.
@@ -34,11 +37,16 @@ type layout struct {
 	// body and transaction are element names, and bodyType and transactionType their types in elements.txt.
 	body, transaction, bodyType, transactionType string
 	amount, total                                string
+	// container, unless empty, is the child of body that has the transactions, and transactionID then names their own identifier.
+	container, transactionID string
 	// requiredHeader and requiredTransaction list the children that must be present.
 	requiredHeader, requiredTransaction []string
 }
 
-var requiredPaymentHeader = []string{"CreDtTm", "NbOfTxs", "SttlmInf/SttlmMtd"}
+var (
+	requiredPaymentHeader = []string{"CreDtTm", "NbOfTxs", "SttlmInf/SttlmMtd"}
+	requiredAssignment    = []string{"Assgnr", "Assgne", "CreDtTm"}
+)
 
 var layouts = map[Kind]*layout{
 	KindCreditTransfer: {
@@ -67,6 +75,14 @@ var layouts = map[Kind]*layout{
 		firstVersion: 3, statusVersions: []int{3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16},
 		body: "FIToFIPmtStsRpt", transaction: "TxInfAndSts", bodyType: "StatusReports", transactionType: "StatusReport", requiredHeader: []string{"CreDtTm"},
 	},
+	KindRecall: {
+		firstVersion: 8, statusVersions: []int{10, 11}, container: "Undrlyg", transactionID: "CxlId",
+		body: "FIToFIPmtCxlReq", transaction: "TxInf", bodyType: "Recalls", transactionType: "Recall", requiredHeader: requiredAssignment,
+	},
+	KindRecallAnswer: {
+		firstVersion: 9, statusVersions: []int{10, 11}, container: "CxlDtls", transactionID: "CxlStsId",
+		body: "RsltnOfInvstgtn", transaction: "TxInfAndSts", bodyType: "RecallAnswers", transactionType: "RecallAnswer", requiredHeader: requiredAssignment,
+	},
 }
 
 // Message is a parsed document.
@@ -86,7 +102,7 @@ type Message struct {
 	layout       *layout
 	version      int
 	body, header *element
-	// shared has the children of body that are no transactions, and sharedReason the result of their check.
+	// shared has the children of body without the transactions, and sharedReason the result of their check.
 	shared       []*element
 	sharedReason *Reason
 	// inherited has, by name, the elements that apply to each transaction without its own.
@@ -101,7 +117,7 @@ type inheritedElement struct {
 // Transaction is one credit transfer, return, status request or status of a Message.
 type Transaction struct {
 	// References are those that a status report repeats: for a status request or a status, they are those of Original.
-	// A return's TransactionID is its RtrId.
+	// A return's TransactionID is its RtrId, a recall's its CxlId, and an answer's its CxlStsId.
 	References References
 	// Original is what a return, a status request or a status states about its subject.
 	Original Description
@@ -133,11 +149,15 @@ func Parse(data []byte) (*Message, error) {
 	if m.body = document.findChild(m.layout.body); m.body == nil || len(document.children) != 1 || m.body.namespace != document.namespace {
 		return nil, fmt.Errorf("the Document element of %s must have the one child %s", m.Name, m.layout.body)
 	}
-	m.header = m.body.findChild("GrpHdr")
-	if m.header == nil || m.body.children[0] != m.header {
-		return nil, errors.New("the message does not start with GrpHdr")
+	headerName, idName := "GrpHdr", "MsgId"
+	if m.Kind.IsRecall() {
+		headerName, idName = "Assgnmt", "Id"
 	}
-	m.ID = m.header.getText("MsgId")
+	m.header = m.body.findChild(headerName)
+	if m.header == nil || m.body.children[0] != m.header {
+		return nil, errors.New("the message does not start with " + headerName)
+	}
+	m.ID = m.header.getText(idName)
 	if err := checkText("MsgId", m.ID); err != nil {
 		return nil, err
 	}
@@ -156,7 +176,8 @@ func (m *Message) readName(document *element) error {
 	}
 	kind, versionText, _ := strings.Cut(m.Name, ".001.")
 	if m.Kind, m.layout = Kind(kind), layouts[Kind(kind)]; m.layout == nil {
-		return fmt.Errorf("the message is %.40q, expected %s, %s, %s, %s or %s", m.Name, KindCreditTransfer, KindInstitutionTransfer, KindReturn, KindStatusRequest, KindStatusReport)
+		return fmt.Errorf("the message is %.40q, expected %s, %s, %s, %s, %s, %s or %s", m.Name,
+			KindCreditTransfer, KindInstitutionTransfer, KindReturn, KindStatusRequest, KindStatusReport, KindRecall, KindRecallAnswer)
 	}
 	m.version, _ = strconv.Atoi(versionText)
 	if lastVersion := m.layout.firstVersion + len(m.layout.statusVersions) - 1; m.version < m.layout.firstVersion || m.version > lastVersion || len(versionText) != 2 {
@@ -167,13 +188,13 @@ func (m *Message) readName(document *element) error {
 
 // readTransactions reads each shared element once, so that its size does not multiply by the count of transactions.
 func (m *Message) readTransactions() error {
-	var sources []*element
-	for _, child := range m.body.children {
-		if child.name == m.layout.transaction {
-			sources = append(sources, child)
-		} else {
-			m.shared = append(m.shared, child)
-		}
+	parent := cmp.Or(m.body.findChild(m.layout.container), m.body)
+	sources := parent.listChildren(m.layout.transaction)
+	m.shared = slices.DeleteFunc(slices.Clone(parent.children), func(child *element) bool { return child.name == m.layout.transaction })
+	if parent != m.body {
+		container := parent.withChildren(m.shared...)
+		m.shared = slices.Clone(m.body.children)
+		m.shared[slices.Index(m.shared, parent)] = container
 	}
 	if len(sources) > MaxTransactions {
 		return fmt.Errorf("the message has %d transactions, expected at most %d", len(sources), MaxTransactions)
@@ -181,7 +202,7 @@ func (m *Message) readTransactions() error {
 	m.inherited = make(map[string]inheritedElement)
 	for _, name := range inheritedNames {
 		source := m.header.findChild(name)
-		if groups := append(m.body.listChildren(name), m.body.listChildren(name+"AndSts")...); len(groups) == 1 && name == "OrgnlGrpInf" {
+		if groups := slices.Concat(parent.listChildren(name), parent.listChildren(name+"AndSts"), parent.listChildren(name+"AndCxl")); len(groups) == 1 && name == "OrgnlGrpInf" {
 			source = groups[0]
 		}
 		m.inherited[name] = inheritedElement{element: source, digest: m.computeElementDigest(source)}
@@ -208,6 +229,9 @@ func (m *Message) readTransaction(source *element, group References) *Transactio
 	t.Original = t.readOriginal(group)
 	if t.References = t.Original.References; m.Kind == KindReturn {
 		t.References.MessageID, t.References.MessageName, t.References.TransactionID = m.ID, m.Name, source.getText("RtrId")
+	} else if m.Kind.IsRecall() {
+		// With the original's, a rejection would read as that of the payment.
+		t.References = References{MessageID: m.ID, MessageName: m.Name, TransactionID: source.getText(m.layout.transactionID)}
 	}
 	return t
 }

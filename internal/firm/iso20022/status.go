@@ -74,6 +74,15 @@ func (r *Reason) buildElement() *element {
 	return reason
 }
 
+// joinReasonTexts returns the proprietary code and the lines of a reason's element.
+func joinReasonTexts(source *element) string {
+	texts := []string{source.getText("Rsn", "Prtry")}
+	for _, line := range source.listChildren("AddtlInf") {
+		texts = append(texts, line.getText())
+	}
+	return joinTexts(texts, " ")
+}
+
 // StatusCode is a value of the external code set ExternalPaymentTransactionStatus1Code.
 type StatusCode string
 
@@ -82,6 +91,7 @@ const (
 	StatusSettled   StatusCode = "ACSC"
 	StatusChanged   StatusCode = "ACWC"
 	StatusInProcess StatusCode = "ACSP"
+	StatusDelivered StatusCode = "ACTC" // of a recall or its answer
 	StatusRejected  StatusCode = "RJCT"
 	StatusPending   StatusCode = "PDNG"
 )

@@ -1,5 +1,5 @@
-// Package iso20022 reads pacs.008, pacs.009, pacs.004 and pacs.028, with or without an envelope, and writes pacs.002,
-// pacs.008, pacs.004 and camt.052 to camt.054. Amounts stay decimal text. docs/iso20022.md describes the behavior.
+// Package iso20022 reads the messages of Kind, with or without an envelope, and writes pacs.002, pacs.008,
+// pacs.004, camt.029, camt.056 and camt.052 to camt.054. Amounts stay decimal text. docs/iso20022.md describes the behavior.
 package iso20022
 
 import (

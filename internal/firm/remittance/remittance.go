@@ -37,9 +37,12 @@ func ReadKeyring(network protocol.Network, directory string) *Keyring {
 	return &Keyring{network: network, directory: directory, opener: envelope.NewOpener(network, privateKeys), readErr: err}
 }
 
-// Decrypt replaces the reference of transfer with its remittance text, if it is encrypted. After an error, it is unchanged.
+// GetDirectory returns the argument of ReadKeyring.
+func (k *Keyring) GetDirectory() string { return k.directory }
+
+// Decrypt replaces the reference of transfer with its remittance text, if it is encrypted and no message's. After an error, it is unchanged.
 func (k *Keyring) Decrypt(transfer *protocol.Transfer) error {
-	if transfer == nil || !envelope.IsEnvelope(transfer.Reference) {
+	if transfer == nil || !envelope.IsEnvelope(transfer.Reference) || transfer.Kind == protocol.TransferMessage {
 		return nil
 	}
 	if k.readErr != nil {

@@ -1,7 +1,11 @@
 package chaintest
 
 import (
+	"encoding/hex"
+
+	"github.com/dovetail-clearing/dovetail/client/recall"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
@@ -55,7 +59,17 @@ func buildPendingVectors(ledger *Ledger) []section {
 		}
 		cases = append(cases, buildPendingReceiptCases(ledger, step.name, entry)...)
 	}
-	return []section{{"pending_transactions", transactions}, {"ledger_endings", endings}, {"pending_receipt_cases", cases}}
+	return []section{{"pending_transactions", transactions}, {"ledger_endings", endings}, {"pending_receipt_cases", cases}, {"recall_contents", buildRecallContents(&payment)}}
+}
+
+func buildRecallContents(payment *protocol.Transfer) (contents []object) {
+	for _, content := range []recall.Content{
+		{Type: recall.TypeRequest, Reason: "DUPL", Text: "Paid twice: 12,50 €"}, {Type: recall.TypeAccepted}, {Type: recall.TypeRefused, Reason: "CUST"}, {Type: recall.TypePending},
+	} {
+		content.PayerFirm, content.OriginalID = payment.Debit.Firm(), payment.ID
+		contents = append(contents, object{"content": content, "encoded": hex.EncodeToString(codec.Encode(&content))})
+	}
+	return contents
 }
 
 // buildPendingReceiptCases makes entry the only one of a certified block.

@@ -46,6 +46,13 @@ async function checkQueue(page: Page, devnet: Devnet, firm: number): Promise<voi
   await waitForText(page, '#lookup-result', /Statussettled, after it was queued.*Endingsettlement by the ledger/);
 }
 
+async function checkMessage(page: Page, devnet: Devnet, firm: number): Promise<void> {
+  const [paymentId, id] = [randomUUID(), randomUUID()];
+  await devnet.runCommand('transfer', 'send', '--id', paymentId, '--from', `F${firm}-4`, '--to', 'F3-1', '--currency', 'USD', '--amount', '1');
+  await devnet.runCommand('recall', 'send', '--firm', String(firm), '--id', id, paymentId);
+  await submitLookup(page, id, /Statusdelivered.*Kindmessage, which moves no moneyRecipientfirm 3Content/);
+}
+
 async function checkRestartInHalt(page: Page, devnet: Devnet): Promise<void> {
   const [validator] = readManifest(devnet).validators;
   assert(validator);
@@ -81,6 +88,7 @@ test('the console shows pending transfers, at a validator and at an observer', {
       await waitForText(page, '#validator-count', 'Showing 4 of 4');
       await context.test(`${name}: reservations and funds`, () => checkReservations(page, devnet, firm));
       await context.test(`${name}: queues`, () => checkQueue(page, devnet, firm));
+      await context.test(`${name}: messages`, () => checkMessage(page, devnet, firm));
     }
     await context.test('a validator that restarts in a halt shows who is unreachable', () => checkRestartInHalt(page, devnet));
     assert.deepEqual(errors, []);

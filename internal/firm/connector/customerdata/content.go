@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/dovetail-clearing/dovetail/client/recall"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -37,6 +38,8 @@ type Content struct {
 	// Document and its transaction are set if the payment was sent as an ISO 20022 message.
 	Document    []byte
 	Transaction *iso20022.Transaction
+	// Recall is the only field that is set for a message.
+	Recall *recall.Content
 	// OriginalErr is set by checkDeliveredMessage for a return that identifies its original, and may misstate a part of it.
 	OriginalErr error
 	// IsUnreadable is set by keyring.ReadContentOrNothing, and NeedsKey if another connector of the firm may read it.
@@ -69,14 +72,31 @@ func EncodeDetails(details *iso20022.Details) []byte {
 }
 
 func EncodeMessage(document []byte) ([]byte, error) {
+	frame, err := compressDocument(document, envelope.MaxPlaintextBytes-1)
+	if err != nil {
+		return nil, err
+	}
+	return append([]byte{contentMessage}, frame...), nil
+}
+
+func compressDocument(document []byte, maxFrameBytes int) ([]byte, error) {
 	if len(document) > MaxMessageBytes {
 		return nil, fmt.Errorf("the message of this transaction has %d bytes, expected at most %d", len(document), MaxMessageBytes)
 	}
-	plaintext := compressor.EncodeAll(document, []byte{contentMessage})
-	if len(plaintext) > envelope.MaxPlaintextBytes {
-		return nil, fmt.Errorf("the message of this transaction compresses to %d bytes, expected at most %d", len(plaintext), envelope.MaxPlaintextBytes)
+	frame := compressor.EncodeAll(document, nil)
+	if len(frame) > maxFrameBytes {
+		return nil, fmt.Errorf("the message of this transaction compresses to %d bytes, expected at most %d", len(frame), maxFrameBytes)
 	}
-	return plaintext, nil
+	return frame, nil
+}
+
+func decompressDocument(frame []byte) ([]byte, *iso20022.Message, error) {
+	document, err := decompressor.DecodeAll(frame, nil)
+	if err != nil {
+		return nil, nil, fmt.Errorf("decompress the message: %w", err)
+	}
+	message, err := iso20022.Parse(document)
+	return document, message, err
 }
 
 // IsTooLargeInEveryForm reports whether the size of transaction is so far above the limits of EncodeMessage that no
@@ -96,33 +116,35 @@ func DecodeContent(plaintext []byte) (*Content, error) {
 	case plaintext[0] != contentMessage:
 		return nil, fmt.Errorf("the plaintext has the unknown type %d", plaintext[0])
 	}
-	var err error
-	if decoded.Document, err = decompressor.DecodeAll(plaintext[1:], nil); err != nil {
-		return nil, fmt.Errorf("decompress the message: %w", err)
-	}
-	message, err := iso20022.Parse(decoded.Document)
+	document, message, err := decompressDocument(plaintext[1:])
 	if err != nil {
 		return nil, err
 	}
 	if len(message.Transactions) != 1 || !message.Kind.IsPayment() {
 		return nil, fmt.Errorf("the message is a %s of %d transactions, expected one payment", message.Kind, len(message.Transactions))
 	}
-	decoded.Transaction = message.Transactions[0]
+	decoded.Document, decoded.Transaction = document, message.Transactions[0]
 	decoded.Details = decoded.Transaction.GetDetails()
 	return decoded, nil
 }
 
 // ReadContent returns the content of transfer's reference. A reference that another client sent in the clear is
-// remittance text.
+// remittance text, unless transfer is a message.
 func (k *Keyring) ReadContent(ctx context.Context, transfer *protocol.Transfer) (*Content, error) {
-	if !envelope.IsEnvelope(transfer.Reference) {
+	if !envelope.IsEnvelope(transfer.Reference) && transfer.Kind != protocol.TransferMessage {
 		return &Content{Details: iso20022.Details{Remittance: strings.ToValidUTF8(string(transfer.Reference), "\ufffd")}}, nil
 	}
 	plaintext, err := k.openReference(ctx, *transfer)
 	if err != nil {
 		return nil, err
 	}
-	decoded, err := DecodeContent(plaintext)
+	var decoded *Content
+	if transfer.Kind == protocol.TransferMessage {
+		decoded = new(Content)
+		decoded.Recall, err = recall.DecodeContent(plaintext)
+	} else {
+		decoded, err = DecodeContent(plaintext)
+	}
 	if err != nil {
 		return nil, &UnreadableError{err}
 	}
@@ -137,6 +159,8 @@ type Fingerprint = [sha256.Size]byte
 func ComputeFingerprint(transfer protocol.Transfer, payload *Content) Fingerprint {
 	if transfer.Kind.IsSignedEnding() {
 		payload = new(Content)
+	} else if payload.Recall != nil {
+		return ComputeRecallFingerprint(payload.Recall)
 	} else if payload.Transaction != nil {
 		return payload.Transaction.ComputeDigest()
 	}

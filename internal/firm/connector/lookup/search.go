@@ -72,6 +72,8 @@ func (f *Finder) ReadPayment(ctx context.Context, caller *tokens.Token, candidat
 	}
 	if transfer == nil {
 		return found, nil
+	} else if transfer.Kind == protocol.TransferMessage {
+		return nil, nil
 	}
 	payload, err := f.Keyring.ReadContentOrNothing(ctx, transfer)
 	if err == nil {

@@ -29,14 +29,15 @@ const (
 	RightFund
 	RightMetrics
 	RightAnswer
+	RightRecall
 	// AnyPaymentRight is for the routes that pay or report one payment. They check each payment themselves.
 	AnyPaymentRight = RightPay | RightReturn | RightRead | RightFund
 	// BareSecretRights are those of a secret without a name.
-	BareSecretRights = RightPay | RightReturn | RightRead | RightMetrics | RightAnswer
+	BareSecretRights = RightPay | RightReturn | RightRead | RightMetrics | RightAnswer | RightRecall
 )
 
 // rightNames is indexed by the bit of a right.
-var rightNames = []string{"pay", "return", "read", "fund", "metrics", "answer"}
+var rightNames = []string{"pay", "return", "read", "fund", "metrics", "answer", "recall"}
 
 func (r Rights) String() string {
 	var names []string
@@ -68,6 +69,8 @@ type Table map[[sha256.Size]byte]*Token
 func (t *Token) HasAccount(account protocol.AccountID) bool {
 	return t.accounts == nil || slices.ContainsFunc(t.accounts, func(r accountRange) bool { return r.first <= account && account <= r.last })
 }
+
+func (t *Token) HasAllAccounts() bool { return t.accounts == nil }
 
 // EnsureFile creates a file with one random secret, unless path exists.
 func EnsureFile(path string) error {

@@ -108,6 +108,8 @@ async function describePayment({ latest: record, earlierAttempts, ending, isUnli
   if (isMarker(record)) {
     const legAccount = findExpiredLegAccount(record);
     fields.push(['Kind', 'marker, which moves no money'], legAccount ? ['Debit account', legAccount] : ['Reference', describeReference(transfer?.reference ?? '')]);
+  } else if (transfer?.kind === 'message') {
+    fields.push(['Kind', 'message, which moves no money'], ['Recipient', `firm ${parseInt(transfer.credit_account.slice(1))}`], ['Content', 'The two firms read it with dovetail recall list, or their connectors.']);
   } else if (transfer) {
     fields.push(
       ['Kind', transfer.kind ?? 'payment'], ['Debit account', transfer.debit_account], ['Credit account', transfer.credit_account],
