@@ -7,7 +7,7 @@ const (
 	// waits. The socket then sends those packets as one, at a fraction of their cost. See journal/decisions/packet-cost.md.
 	holdInterval      = 10 * time.Millisecond
 	minDenseIntervals = 4
-	// The sender's own timer is maxReleaseDelay late, because the next read of the socket wakes it more cheaply.
+	// The sender's own timer is maxReleaseDelay late, because the receiver releases them after its next read.
 	maxReleaseDelay = pollInterval + time.Millisecond
 	// Such packets must have one length, so each is padded by up to 1/maxPaddingDivisor of a full datagram.
 	maxPaddingDivisor = 8
@@ -72,15 +72,6 @@ func (s *Scheduler) releaseHeldData(now instant) {
 // getReleaseDeadline returns the latest time for releaseHeldData.
 func (s *Scheduler) getReleaseDeadline() instant {
 	return min(s.releaseTime, never-maxReleaseDelay) + maxReleaseDelay
-}
-
-// wakeSenderIfReleaseDue follows the handlers of one read, whose messages then leave too.
-func (t *Transport) wakeSenderIfReleaseDue() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.lastReceive >= t.scheduler.releaseTime {
-		signalWake(t.wakeSender)
-	}
 }
 
 // padForSegmentation pads an unsealed packet for p that further held ones follow.

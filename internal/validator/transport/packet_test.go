@@ -55,7 +55,7 @@ func (m *manualTransport) deliverPackets(receiver *manualTransport) {
 	count, _ := m.buildPackets(m.packets)
 	for _, packet := range m.packets[:count] {
 		packet.Address, packet.ArrivalTime = m.address, time.Now()
-		receiver.receivePacket(&receiver.inbound, packet)
+		receiver.receivePackets(&receiver.inbound, packet)
 	}
 }
 
@@ -178,12 +178,12 @@ func FuzzReceivePacket(f *testing.F) {
 	f.Add(append([]byte{dataFlag}, make([]byte, 40)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		sender, receiver := newConnectedPair(t, peers)
-		receiver.receivePacket(&receiver.inbound, Packet{Data: bytes.Clone(data)})
+		receiver.receivePackets(&receiver.inbound, Packet{Data: bytes.Clone(data)})
 		if receiver.GetStats().RejectedPackets != 1 {
 			t.Fatal("an unauthenticated packet was accepted")
 		}
 		mac := sender.findPeer(1).current.keys.computeMAC(sender.network, data)
-		receiver.receivePacket(&receiver.inbound, Packet{Data: append(bytes.Clone(data), mac...)})
+		receiver.receivePackets(&receiver.inbound, Packet{Data: append(bytes.Clone(data), mac...)})
 		requireWorkingSession(t, sender, receiver)
 		requireWorkingSession(t, receiver, sender)
 	})
@@ -243,7 +243,7 @@ func BenchmarkRejectForgedInitiation(b *testing.B) {
 	forged := handshakePacket{kind: kindInitiation, senderKey: peers[0].Keys[0], receiverKeyPrefix: [8]byte(peers[1].Keys[0][:]), noiseMessage: make([]byte, 99)}
 	packet := Packet{Data: append(codec.Encode(&forged), make([]byte, macBytes)...)}
 	for b.Loop() {
-		receiver.receivePacket(&receiver.inbound, packet)
+		receiver.receivePackets(&receiver.inbound, packet)
 	}
 }
 

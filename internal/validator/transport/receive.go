@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -11,6 +12,9 @@ import (
 
 // socketErrorDelay keeps a persistent socket error from using a whole core.
 const socketErrorDelay = 100 * time.Millisecond
+
+// receiveGroupPackets are opened under one lock, and then handled.
+const receiveGroupPackets = 32
 
 // Once a packet has waited staleReceiveDelay in the socket, Data is discarded until the wait is under
 // freshReceiveDelay. A validator that is short of CPU would otherwise see votes and fetched blocks ever later.
@@ -47,16 +51,30 @@ func (t *Transport) runReceiver(ctx context.Context) {
 			t.logger.Warn("cannot read the peer socket", "error", err)
 			time.Sleep(socketErrorDelay)
 		}
-		for _, packet := range packets {
-			t.receivePacket(state, packet)
+		t.deferSenderWakes()
+		for group := range slices.Chunk(packets, receiveGroupPackets) {
+			t.receivePackets(state, group...)
 		}
-		t.wakeSenderIfReleaseDue()
+		t.sendInline()
 	}
 }
 
-func (t *Transport) receivePacket(state *inbound, packet Packet) {
+func (t *Transport) receivePackets(state *inbound, packets ...Packet) {
 	t.mutex.Lock()
 	now := t.readClock()
+	for _, packet := range packets {
+		t.receivePacket(state, packet, now)
+	}
+	t.mutex.Unlock()
+
+	for _, item := range state.deliveries {
+		item.handler(item.from, item.message)
+	}
+	clear(state.deliveries)
+	state.deliveries = state.deliveries[:0]
+}
+
+func (t *Transport) receivePacket(state *inbound, packet Packet, now instant) {
 	t.lastReceive, t.receiveDelay = now, min(max(now-packet.ArrivalTime.Sub(t.clockOrigin), 0), maxRoundTrip)
 	state.isStale = IsDataStale(state.isStale, t.receiveDelay)
 	t.stats.ReceivedPackets++
@@ -70,13 +88,6 @@ func (t *Transport) receivePacket(state *inbound, packet Packet) {
 	if !isAccepted {
 		t.stats.RejectedPackets++
 	}
-	t.mutex.Unlock()
-
-	for _, item := range state.deliveries {
-		item.handler(item.from, item.message)
-	}
-	clear(state.deliveries)
-	state.deliveries = state.deliveries[:0]
 }
 
 func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool {

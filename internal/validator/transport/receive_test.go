@@ -26,7 +26,7 @@ func TestStaleDataIsDiscardedUntilTheSocketIsDrained(t *testing.T) {
 		count, _ := sender.buildPackets(sender.packets)
 		for _, packet := range sender.packets[:count] {
 			packet.Address, packet.ArrivalTime = sender.address, time.Now().Add(-step.delay)
-			receiver.receivePacket(&receiver.inbound, packet)
+			receiver.receivePackets(&receiver.inbound, packet)
 		}
 		if !slices.Contains(received, Consensus) || !slices.Contains(received, Fetch) || slices.Contains(received, Data) != step.hasData {
 			t.Errorf("after %v in the socket, the channels %v were delivered; expected Consensus, Fetch, and Data: %t", step.delay, received, step.hasData)

@@ -23,6 +23,15 @@ type outbound struct {
 	packets       fifo[Packet]
 	nextMessageID uint32
 	sendNonce     nonce
+	// While defersWakes, a wake-up of the sender only sets hasDeferredWake.
+	defersWakes, hasDeferredWake bool
+}
+
+// socketWriter belongs to the goroutine that has taken it from Transport.idleWriter.
+type socketWriter struct {
+	packets []Packet
+	// timerDue is that of Transport.sendTimer.
+	timerDue, lastErrorLog instant
 }
 
 // newMessage returns a copy with one reference, or nil if data exceeds MaxMessage.
@@ -40,7 +49,7 @@ func (t *Transport) newMessage(data []byte) *OutboundMessage {
 func (t *Transport) enqueuePacket(packet Packet) {
 	if t.packets.getLength() < maxFinishedPackets {
 		t.packets.pushItem(packet)
-		signalWake(t.wakeSender)
+		t.requestSend()
 	}
 }
 
@@ -54,36 +63,46 @@ func (t *Transport) enqueueMessage(channel Channel, p *peer, message *OutboundMe
 }
 
 func (t *Transport) runSender(ctx context.Context) {
-	packets := NewPackets(writeBatchPackets)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var timerDue, lastErrorLog instant
+	defer t.sendTimer.Stop()
 	for ctx.Err() == nil {
-		count, due := t.buildPackets(packets)
-		if count > 0 {
-			err := t.socket.Write(packets[:count])
-			if errors.Is(err, net.ErrClosed) {
-				return
-			}
-			if err != nil && t.readClock()-lastErrorLog > writeErrorLogInterval {
-				lastErrorLog = t.readClock()
-				t.logger.Warn("cannot write to the peer socket", "error", err)
-			}
-		}
-		if count == len(packets) {
-			continue
-		}
-		if due != timerDue {
-			timerDue = due
-			timer.Reset(due - t.readClock())
-		}
+		var hasExpired bool
 		select {
 		case <-ctx.Done():
 		case <-t.wakeSender:
-		case <-timer.C:
-			timerDue = 0
+		case <-t.sendTimer.C:
+			hasExpired = true
+		}
+		writer := <-t.idleWriter
+		if hasExpired {
+			writer.timerDue = 0
+		}
+		for ctx.Err() == nil && t.writeBatch(writer) {
+		}
+		t.idleWriter <- writer
+	}
+}
+
+// writeBatch sends what may leave now, up to writeBatchPackets. It reports whether more may follow at once, and otherwise sets sendTimer.
+func (t *Transport) writeBatch(writer *socketWriter) (hasMore bool) {
+	count, due := t.buildPackets(writer.packets)
+	if count > 0 {
+		err := t.socket.Write(writer.packets[:count])
+		if errors.Is(err, net.ErrClosed) {
+			return false
+		}
+		if err != nil && t.readClock()-writer.lastErrorLog > writeErrorLogInterval {
+			writer.lastErrorLog = t.readClock()
+			t.logger.Warn("cannot write to the peer socket", "error", err)
 		}
 	}
+	if count == len(writer.packets) {
+		return true
+	}
+	if due != writer.timerDue {
+		writer.timerDue = due
+		t.sendTimer.Reset(due - t.readClock())
+	}
+	return false
 }
 
 // buildPackets fills a prefix of packets in priority order, as far as the pacer allows. It returns
@@ -151,7 +170,7 @@ func (t *Transport) sealFrames(p *peer, packet []byte) []byte {
 // linkDriver implements Driver. The Scheduler calls it under Transport.mutex.
 type linkDriver struct{ *Transport }
 
-func (d linkDriver) WakeSender() { signalWake(d.wakeSender) }
+func (d linkDriver) WakeSender() { d.requestSend() }
 
 func (d linkDriver) IsActive(now instant) bool { return now-d.survey.lastMessageAt < surveyLifetime }
 

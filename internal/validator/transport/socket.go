@@ -31,7 +31,7 @@ type Packet struct {
 	ArrivalTime time.Time
 }
 
-// Socket is a datagram socket. One goroutine calls Read, Wait and Sleep, another calls Write, and any
+// Socket is a datagram socket. One goroutine calls Read, Wait and Sleep, one at a time calls Write, and any
 // may call Close. After Close, the other methods return net.ErrClosed.
 type Socket interface {
 	// Read fills a prefix of packets and returns its length, without blocking. The caller may use and change each

@@ -114,6 +114,9 @@ type Transport struct {
 	goroutines   sync.WaitGroup
 	wakeSender   chan struct{}
 	wakeResolver chan struct{}
+	sendTimer    *time.Timer
+	// idleWriter is empty while a goroutine sends.
+	idleWriter chan *socketWriter
 
 	// slowRoundTrip is the time.Duration of GetSlowRoundTrip.
 	slowRoundTrip        atomic.Int64
@@ -171,7 +174,9 @@ func newStopped(config Config) (*Transport, error) {
 		// An origin in the past makes the instant 0 older than every timeout.
 		clockOrigin: time.Now().Add(-24 * time.Hour),
 		wakeSender:  make(chan struct{}, 1), wakeResolver: make(chan struct{}, 1),
+		sendTimer: time.NewTimer(0), idleWriter: make(chan *socketWriter, 1),
 	}
+	t.idleWriter <- &socketWriter{packets: NewPackets(writeBatchPackets)}
 	if t.logger == nil {
 		t.logger = slog.New(slog.DiscardHandler)
 	}
