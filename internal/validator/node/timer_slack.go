@@ -1,0 +1,3 @@
+package node
+
+import _ "github.com/dovetail-clearing/dovetail/internal/validator/timerslack" // It takes effect before main.
