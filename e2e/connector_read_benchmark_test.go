@@ -24,6 +24,7 @@ import (
 var (
 	readRoundTrip      = flag.Duration("read-round-trip", 20*time.Millisecond, "the round trip between a connector and its validator in BenchmarkConnectorReads")
 	readValidatorCount = flag.Int("read-validators", 4, "the validators, and so the firms, of BenchmarkConnectorReads")
+	readInvoiceCount   = flag.Int("read-invoices", 0, "the structured remittances, of 0.2 KB each, in a message of BenchmarkConnectorReads")
 	readDuration       = flag.Duration("read-duration", 4*time.Second, "the longest duration of each measurement of BenchmarkConnectorReads")
 )
 
@@ -78,7 +79,7 @@ func (n *network) restartConnectorWithDelay(firm int) readBenchmark {
 	original := n.manifest.Connectors[firm]
 	require.NoError(n, syscall.Kill(original.PID, syscall.SIGKILL))
 	waitForExit(n, original.PID)
-	command := slices.Clone(original.Command)
+	command := append([]string{"taskset", "--cpu-list", *connectorCores}, original.Command...)
 	command[slices.Index(command, "--node")+1] = startDelayProxy(n, n.urls[firm], *readRoundTrip)
 	restarted := readBenchmark{newConnectorCaller(original), n.startProcess(fmt.Sprint("connector", firm), command...).PID(), n.manifest.Validators[firm].PID}
 	waitUntil(n, func() error {
@@ -177,16 +178,19 @@ func (r readBenchmark) measureStatusRequests(b *testing.B, requestsPerSecond, pa
 	}
 }
 
-// BenchmarkConnectorReads reads settled pacs.008 of 0.9 KB, and their statuses, through connectors that are -read-round-trip from their validators.
+// BenchmarkConnectorReads reads settled pacs.008 of 0.9 KB, and their statuses, through connectors on -connector-cores that are -read-round-trip from their validators.
 func BenchmarkConnectorReads(b *testing.B) {
 	const paymentCount, paymentsPerStep = 20_000, 5000
+	const invoice = `<Strd><RfrdDocInf><Tp><CdOrPrtry><Cd>CINV</Cd></CdOrPrtry></Tp><Nb>INV-2027-0001</Nb><RltdDt>2026-12-01</RltdDt></RfrdDocInf>` +
+		`<RfrdDocAmt><RmtdAmt Ccy="USD">0.01</RmtdAmt></RfrdDocAmt></Strd>`
 	n := &network{shell: newShell(b)}
 	n.checkLogsAtEnd()
 	n.runUp(fmt.Sprint("--connectors --validators ", *readValidatorCount))
 	connection, messages := dialLoadConnection(b, newConnectorCaller(n.manifest.Connectors[0])), make([]string, paymentCount)
 	var requests sync.WaitGroup
 	for number := range messages {
-		messages[number] = buildInstantPayment(number) // The payee does not answer instant payments, so it settles at once.
+		// The payee does not answer instant payments, so it settles at once.
+		messages[number] = strings.Replace(buildInstantPayment(number), "</RmtInf>", strings.Repeat(invoice, *readInvoiceCount)+"</RmtInf>", 1)
 		requests.Add(1)
 		connection.postRequest("/v1/iso20022", messages[number], func(response []byte, err error) {
 			defer requests.Done()
@@ -199,6 +203,15 @@ func BenchmarkConnectorReads(b *testing.B) {
 		}
 	}
 	payer, payee := n.restartConnectorWithDelay(0), n.restartConnectorWithDelay(1)
+	// A request without work bounds the rate of a consumer that reads one message in each.
+	b.Run("Incoming/EmptyRequest", func(b *testing.B) {
+		payee.reportRate(b, func() (requestCount int) {
+			for endTime := time.Now().Add(*readDuration / 2); time.Now().Before(endTime); requestCount++ {
+				require.Value(payee.caller.sendRequest(http.MethodGet, "/healthz", ""))
+			}
+			return requestCount
+		})
+	})
 	b.Run("Incoming/Single", func(b *testing.B) { payee.measureConsumer(b, "", messages) })
 	b.Run("Incoming/Multipart", func(b *testing.B) { payee.measureConsumer(b, "limit=1000&", messages) })
 	for _, rate := range []int{4000, 20_000} {

@@ -185,3 +185,13 @@ func TestReturnOfAnArchivedOriginalIsDeliveredOnRequest(t *testing.T) {
 		payer.requireResponse("/v1/iso20022/incoming?allow_missing_details=true", "", http.StatusOK, "<RtrId>", formatUETR(1), "archive")
 	})
 }
+
+func TestStatusRequestsThatWaitForTheIndexLeaveTheWorkersOfOthers(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, _ := f.newConnectorWithHungArchive(0, "/feed")
+		payer.requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		stop, _ := payer.startFlood(maxStatusWorkers, "/v1/iso20022", func(int) string { return buildPlainStatusRequest("<OrgnlTxId>T9</OrgnlTxId>") })
+		defer stop()
+		payer.requireStatuses(buildPlainStatusRequest(formatOriginal(1, 1)), "ACSC")
+	})
+}

@@ -100,6 +100,9 @@ func (c *call) readSubmission() (body []byte, wait time.Duration, err error) {
 	c.resubmission = int(c.parseUint("resubmission", 0, 1, identifiers.MaxResubmissions))
 	c.parseQueueTerms()
 	if body, wait, err = c.readBodyAndWait(client.MaxRequestBytes); err == nil {
+		err = c.connector.checkStatusCapacity(body)
+	}
+	if err == nil {
 		err = c.memory.Resize(c.baseBytes + memory.XmlExpansion*len(body))
 	}
 	return body, wait, err

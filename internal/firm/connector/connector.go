@@ -30,6 +30,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/sharedfeed"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
@@ -104,6 +105,7 @@ type Connector struct {
 
 	finder       *lookup.Finder
 	delivery     delivery.Reader
+	prefetcher   *delivery.Prefetcher
 	routingTable atomic.Pointer[routing.Table]
 }
 
@@ -143,6 +145,7 @@ func New(config Config) (_ *Connector, err error) {
 		IsOpen:  func(id protocol.TransferID) bool { return c.payer.findOpenPayment(id) != nil },
 	})
 	c.delivery = delivery.Reader{Finder: c.finder}
+	c.prefetcher = delivery.NewPrefetcher(permits.WithPool(lifetime, c.pools.pages), c.delivery)
 	c.payer = newPayer(lifetime, stop, c)
 	c.feed = sharedfeed.NewReader(lifetime, c.ledger)
 	c.registerMetrics()

@@ -109,21 +109,31 @@ func (c *Connector) readFeed(call *call, limit int, isSelected func(*client.Move
 // maxScanTime bounds the search for a selected movement among others. The response then has a cursor to go on from.
 const maxScanTime = 5 * time.Second
 
+// prefetchRecords fills the caches with the starts and originals that the first limit selected movements of source need, so
+// that each does not cost a round trip.
+func (c *Connector) prefetchRecords(ctx context.Context, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) {
+	var startKeys, originalKeys []protocol.TransferKey
+	for index := 0; index < len(source.Movements) && len(startKeys)+len(originalKeys) < limit; index++ {
+		switch transfer := source.Movements[index].Transfer; {
+		case transfer == nil || !isSelected(&source.Movements[index]):
+		case pending.SettlesStart(transfer):
+			startKeys = append(startKeys, transfer.GetPaymentKey())
+		case transfer.ReturnOf != nil:
+			originalKeys = append(originalKeys, protocol.TransferKey{Firm: transfer.Credit.Firm(), ID: *transfer.ReturnOf})
+		}
+	}
+	if len(startKeys)+len(originalKeys) > 1 {
+		ctx, cancel := context.WithTimeout(ctx, delivery.ComparisonTimeout) // The page needs time too.
+		defer cancel()
+		_, _ = c.finder.Tracker.ReadStarts(ctx, startKeys)
+		c.finder.PrefetchOriginals(ctx, originalKeys)
+	}
+}
+
 // selectMovements adds up to limit movements of source to page.
 func (c *Connector) selectMovements(ctx context.Context, call *call, page *feedPage, source *client.FeedPage, limit int, isSelected func(*client.Movement) bool) error {
 	outage, detectionContext := new(delivery.LookupOutage), permits.WithOutageDetection(ctx)
-	var startKeys []protocol.TransferKey
-	for index := range source.Movements {
-		if next := &source.Movements[index]; len(startKeys) < limit && next.Transfer != nil && pending.SettlesStart(next.Transfer) && isSelected(next) {
-			startKeys = append(startKeys, next.Transfer.GetPaymentKey())
-		}
-	}
-	if len(startKeys) > 1 {
-		// This only fills the cache concurrently, and must leave time for the page.
-		prefetchContext, cancel := context.WithTimeout(detectionContext, delivery.ComparisonTimeout)
-		_, _ = c.finder.Tracker.ReadStarts(prefetchContext, startKeys)
-		cancel()
-	}
+	c.prefetchRecords(detectionContext, source, limit, isSelected)
 	for index := range source.Movements {
 		next := &source.Movements[index]
 		if !call.token.HasAccount(next.Account) || !isSelected(next) {
@@ -137,7 +147,7 @@ func (c *Connector) selectMovements(ctx context.Context, call *call, page *feedP
 		if len(page.movements) == 0 && !page.allowsMissingDetails {
 			readContext = ctx // A slow archive gets all of the time if nothing else can be delivered.
 		}
-		selected, err := c.delivery.ReadMovement(readContext, next, outage)
+		selected, err := c.prefetcher.ReadMovement(readContext, next, outage)
 		if page.allowsMissingDetails && errors.Is(err, permits.ErrArchiveOutage) {
 			selected, err = delivery.NewUnreadMovement(next, permits.ErrArchiveOutage), nil
 		}
@@ -247,6 +257,9 @@ func (c *Connector) encodeIncomingMessage(credit *delivery.Movement, entry *iso2
 func (c *Connector) getIncomingMessages(call *call) error {
 	if !call.query.Has("limit") {
 		return c.serveDocument(call, 1, mediaTypeXML, isIncomingPayment, func(credits []*delivery.Movement, entries []*iso20022.Entry) []byte {
+			c.prefetcher.Start(c.feed.ListCached(credits[0].Next, delivery.PrefetchCount, func(source *client.Movement) bool {
+				return isIncomingPayment(source) && call.token.HasAccount(source.Account)
+			}))
 			return c.encodeIncomingMessage(credits[0], entries[0])
 		})
 	}

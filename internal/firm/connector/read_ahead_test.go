@@ -9,10 +9,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -108,5 +111,50 @@ func TestMultipartResponseHasTheMessagesAndCursorsOfSingleResponses(t *testing.T
 		}
 		payee.requireResponse("/v1/iso20022/incoming?limit=3&cursor="+cursor, "", http.StatusNoContent)
 		payee.requireResponse("/v1/iso20022/incoming?limit=0", "", http.StatusBadRequest, "limit")
+	})
+}
+
+func TestPageOfReturnsReadsTheirOriginalsConcurrently(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const returnCount, maxRoundTripCount = 32, 6
+		payer, payee := f.newConnector(0), f.newConnector(1)
+		var callers sync.WaitGroup
+		for number := range returnCount {
+			callers.Go(func() {
+				payer.sendRequest("/v1/iso20022", buildCreditTransfer(buildTransaction(number, "5")))
+				time.Sleep(time.Second)
+				payee.sendRequest("/v1/iso20022", buildReturn(fmt.Sprint("R", number), formatOriginal(number, number), "1"))
+				time.Sleep(time.Second)
+			})
+		}
+		callers.Wait()
+		startTime := time.Now()
+		body := f.newInterceptedConnector(0, delayRequest).requireResponse("/v1/iso20022/incoming?limit=1000", "", http.StatusOK).Body.String()
+		if count, roundTripCount := strings.Count(body, "<RtrId>R"), time.Since(startTime)/testRoundTrip; count != returnCount || roundTripCount > maxRoundTripCount {
+			f.Errorf("%d returns took %d round trips, expected %d in at most %d", count, roundTripCount, returnCount, maxRoundTripCount)
+		}
+	})
+}
+
+func TestPreparedMessageIsComparedWithTheCurrentRoutingTable(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		transactions := make([]string, 4*delivery.PrefetchCount)
+		for number := range transactions {
+			transactions[number] = buildTransaction(number, "1")
+		}
+		f.newConnector(0).requireResponse("/v1/iso20022", buildCreditTransfer(transactions...), http.StatusOK, "ACSC")
+		time.Sleep(time.Second)
+		payee := f.newConnector(1)
+		payments, cursor := payee.listIncomingPayments(), "0"
+		for index := range delivery.PrefetchCount {
+			response := payee.sendRequest("/v1/iso20022/incoming?cursor="+cursor, "")
+			if cursor = response.Header().Get(HeaderNextCursor); response.Body.String() != payments[index].Message {
+				f.Fatalf("message %d is %s, expected %s", index, response.Body, payments[index].Message)
+			}
+			synctest.Wait()
+		}
+		f.writeFile("routing.csv", strings.Replace(testRoutingTable, "AAAAUS33,USD,F0-0", "AAAAUS33,USD,F2-10", 1))
+		require.NoError(f, payee.loadRoutingTable())
+		payee.requireResponse("/v1/iso20022/incoming?cursor="+cursor, "", http.StatusOK, "<Id>F0-0</Id>")
 	})
 }

@@ -97,6 +97,8 @@ func TestExcessStatusRequestIsRefusedAndTheOthersAreAnswered(t *testing.T) {
 		synctest.Wait()
 		time.AfterFunc(time.Second, func() { close(unblocked) })
 		excess := payer.sendRequest("/v1/iso20022", request)
+		// The refusal precedes the parser, which would give status 400.
+		payer.requireResponse("/v1/iso20022", request[:len(request)/2], http.StatusServiceUnavailable, "overloaded")
 		callers.Wait()
 		if excess.Code != http.StatusServiceUnavailable || !strings.Contains(excess.Body.String(), "overloaded") || settledCount.Load() != maxStatusWorkers {
 			f.Errorf("%d requests got ACSC, and the excess one %d %s; expected %d and overloaded", settledCount.Load(), excess.Code, excess.Body, maxStatusWorkers)
@@ -124,5 +126,16 @@ func TestConcurrentStatusRequestsTakeOneRoundTrip(t *testing.T) {
 		if callers.Wait(); time.Since(startTime) >= 2*testRoundTrip {
 			f.Errorf("the requests took %s, expected one round trip of %s", time.Since(startTime), testRoundTrip)
 		}
+	})
+}
+
+func TestOneLookupShowsAPaymentThatAnotherConnectorHasSent(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		sender, asking, request := f.newConnector(0), f.newConnector(0), buildPlainStatusRequest(formatOriginal(1, 1))
+		asking.requireStatuses(request, "PDNG AG09")
+		f.Isolate(2)
+		f.Isolate(3)
+		sender.requireStatusesAt("/v1/iso20022?wait_ms=500", buildCreditTransfer(buildTransaction(1, "5")), "PDNG")
+		asking.requireStatuses(request, "PDNG")
 	})
 }

@@ -17,10 +17,26 @@ import (
 // for permits until every request times out. A request counts against the second from its first read of the archive on.
 const maxStatusWorkers, maxArchiveStatusWorkers = 512, 128
 
+func newStatusOverload() error {
+	return problems.New(client.CodeOverloaded, "the connector is answering %d other status requests; send it again", maxStatusWorkers)
+}
+
+// checkStatusCapacity refuses an excess status request before body is parsed. Otherwise the refusals of a flood would take the CPU
+// time of the answers, and all requests would queue.
+func (c *Connector) checkStatusCapacity(body []byte) error {
+	if !iso20022.ResemblesStatusRequest(body) {
+		return nil
+	} else if !c.statusWorkers.TryAcquire(1) {
+		return newStatusOverload()
+	}
+	c.statusWorkers.Release(1)
+	return nil
+}
+
 func (c *Connector) answerStatusRequests(call *call, message *iso20022.Message) ([]iso20022.TransactionStatus, error) {
 	workerCount, workers := int64(min(len(message.Transactions), lookup.MaxWorkersPerRequest)), c.statusWorkers
 	if !workers.TryAcquire(workerCount) {
-		return nil, problems.New(client.CodeOverloaded, "the connector is answering %d other status requests; send it again", maxStatusWorkers)
+		return nil, newStatusOverload()
 	}
 	defer func() { workers.Release(workerCount) }()
 	var archiveAdmission sync.Once

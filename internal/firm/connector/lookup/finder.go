@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
+	"github.com/dovetail-clearing/dovetail/internal/recent"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -48,12 +49,14 @@ type Finder struct {
 	// lastReadTime is that of the latest lookup that a validator answered.
 	lastReadTime atomic.Pointer[time.Time]
 	References   *referenceIndex
+	// originals has the records of PrefetchOriginals.
+	originals *recent.Map[protocol.TransferKey, *client.TransferRecord]
 }
 
 // NewFinder returns a finder whose work in the background ends with lifetime.
 func NewFinder(lifetime context.Context, config Config) *Finder {
 	f := &Finder{Config: config, lifetime: lifetime, Lookups: permits.NewPool(MaxConcurrentLookups, MaxConcurrentLookups)}
-	f.References = newReferenceIndex(f)
+	f.References, f.originals = newReferenceIndex(f), recent.NewMap[protocol.TransferKey, *client.TransferRecord](client.MaxPageLength)
 	return f
 }
 
@@ -64,6 +67,8 @@ func readWithPermit[Result any](ctx context.Context, f *Finder, read func(contex
 // LookUpTransfer returns nil if the ID has no position and is not pending at the validator.
 func (f *Finder) LookUpTransfer(ctx context.Context, key protocol.TransferKey) (*client.TransferRecord, error) {
 	if record := f.Tracker.FindCachedStart(key); record != nil {
+		return record, nil
+	} else if record, isCached := f.originals.Get(key); isCached {
 		return record, nil
 	}
 	record, err := readWithPermit(ctx, f, func(ctx context.Context) (*client.TransferRecord, error) { return f.Ledger.GetTransfer(ctx, key) })

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/iso20022"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -134,6 +135,17 @@ func (x *referenceIndex) FindKeys(ctx context.Context, references *iso20022.Refe
 }
 
 func (x *referenceIndex) WaitForHeight(ctx context.Context, height uint64) error {
+	x.mutex.RLock()
+	isComplete := x.isComplete
+	x.mutex.RUnlock()
+	if isComplete {
+		return x.waitForUpdates(ctx, height)
+	}
+	// Building the index reads old blocks.
+	return permits.RunArchiveRead(ctx, func(ctx context.Context) error { return x.waitForUpdates(ctx, height) })
+}
+
+func (x *referenceIndex) waitForUpdates(ctx context.Context, height uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, indexWait)
 	defer cancel()
 	for {

@@ -56,11 +56,14 @@ func Read[Result any](ctx context.Context, pool *Pool, read func(context.Context
 	if err = readWithPermit(client.WithRecentOnly(ctx), pool.recent); client.GetCode(err) != client.CodeArchived {
 		return result, err
 	}
-	readArchive := func(ctx context.Context) error { return readWithPermit(ctx, pool.archived) }
-	if guard, hasGuard := ctx.Value(guardKey{}).(ArchiveGuard); hasGuard {
-		err = guard(ctx, readArchive)
-	} else {
-		err = readArchive(ctx)
-	}
+	err = RunArchiveRead(ctx, func(ctx context.Context) error { return readWithPermit(ctx, pool.archived) })
 	return result, err
+}
+
+// RunArchiveRead calls read, which may wait for the archive, through the guard of ctx, if that has one.
+func RunArchiveRead(ctx context.Context, read func(context.Context) error) error {
+	if guard, hasGuard := ctx.Value(guardKey{}).(ArchiveGuard); hasGuard {
+		return guard(ctx, read)
+	}
+	return read(ctx)
 }

@@ -128,3 +128,21 @@ func (r *Reader) fetchPage(ctx context.Context, query client.FeedQuery) (*cached
 	r.storePage(fetched)
 	return fetched, nil
 }
+
+// ListCached returns up to limit selected movements after cursor that need no read.
+func (r *Reader) ListCached(cursor client.Cursor, limit int, isSelected func(*client.Movement) bool) (selected []*client.Movement) {
+	r.mutex.Lock()
+	cached := r.findCachedPage(cursor)
+	r.mutex.Unlock()
+	if cached == nil {
+		return nil
+	}
+	following := slicePage(cached.page, client.FeedQuery{Cursor: cursor, Limit: client.MaxPageLength}).Movements
+	selected = make([]*client.Movement, 0, min(limit, len(following)))
+	for index := 0; index < len(following) && len(selected) < limit; index++ {
+		if isSelected(&following[index]) {
+			selected = append(selected, &following[index])
+		}
+	}
+	return selected
+}
