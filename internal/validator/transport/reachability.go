@@ -59,6 +59,10 @@ func (t *Transport) advanceSurvey(now instant) instant {
 		return due
 	}
 	silentCount, answeredCount := len(s.reachable)-s.countAnswers(s.reachable), s.countAnswers(s.unreachable)
+	// Heavy loss or late answers rarely give a complete survey, so the earlier sweeps found a partition, and the next one may follow.
+	if silentCount == 0 && answeredCount == len(s.unreachable) && s.hasRecentOutage(now) && t.GetSlowRoundTrip() == 0 {
+		s.sweeps, s.recoverySweeps = nil, nil
+	}
 	if silentCount >= minSilentCount {
 		t.sweepPeers(true, now)
 	}
@@ -118,9 +122,6 @@ func (t *Transport) sweepPeers(isReachable bool, now instant) {
 	}
 	if !(*limiter).AllowN(toTime(now), 1) {
 		return
-	}
-	if !isReachable && t.GetSlowRoundTrip() == 0 {
-		s.sweeps = nil // The earlier sweeps found an outage, and not late answers.
 	}
 	for _, p := range t.peersByStake {
 		if p.current != nil && p.isReachable() == isReachable && p.answeredAt < s.startedAt {

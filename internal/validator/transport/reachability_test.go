@@ -63,6 +63,35 @@ func TestVerdictOnAQuorumDoesNotSlowWithPeerCount(t *testing.T) {
 	}
 }
 
+// The first partitions use up the peers' token buckets, so only sweeps can find the later ones.
+func TestVerdictOnAQuorumFollowsAFlappingPartition(t *testing.T) {
+	const count, partitionCount = 2000, 4
+	for _, cutCount := range []int{count * 45 / 100, count} {
+		t.Run(fmt.Sprint(cutCount, " peers"), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				network := transporttest.NewNetwork(wanConditions)
+				hub, runUntil := newStar(t, network, count)
+				runFor := func(duration time.Duration) {
+					end := time.Now().Add(duration)
+					runUntil(func() bool { return time.Now().After(end) })
+				}
+				for index := range partitionCount {
+					network.SetFilter(func(from, to int, _ []byte) bool { return max(from, to) > cutCount })
+					detectionTime := runUntil(func() bool { return 3*hub.GetUnreachableStake() > count })
+					runFor(time.Second)
+					network.SetFilter(nil)
+					recoveryTime := runUntil(func() bool { return 3*hub.GetUnreachableStake() < count })
+					runFor(2 * time.Second)
+					if t.Logf("partition %d: detected in %s, and recovered in %s", index, detectionTime, recoveryTime); detectionTime > 6*time.Second || recoveryTime > 3*time.Second {
+						t.Error("expected at most 6 s and 3 s")
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestLossOfAQuorumIsNoticedWhileMostPeersAnswer(t *testing.T) {
 	const count = 200
 	synctest.Test(t, func(t *testing.T) {
