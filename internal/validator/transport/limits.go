@@ -36,7 +36,8 @@ var inboundLimits = [queueCount]rateLimit{
 	Consensus: {perSecond: 300, burst: 1000},
 	Data:      {perSecond: 20_000, burst: 10_000},
 	Fetch:     {perSecond: 20_000, burst: 10_000},
-	Control:   {perSecond: 200, burst: 100},
+	// The burst holds the pings of the peer's pulse, and the pongs of a simultaneous one of this validator.
+	Control: {perSecond: 200, burst: 200},
 }
 
 var (

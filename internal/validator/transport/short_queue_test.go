@@ -73,3 +73,24 @@ func TestBurstsDoNotOverflowAShortQueue(t *testing.T) {
 		})
 	}
 }
+
+// Two validators that calibrate together send each other the pings of one pulse and the pongs of another, all within one limit.
+func TestSimultaneousCalibrationsLoseNoPing(t *testing.T) {
+	t.Parallel()
+	for range 30 {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := transporttest.NewCluster(t, 4, transporttest.Conditions{Delay: 40 * time.Millisecond, SendBytesPerSecond: 125 * megabyte})
+			for range 30 {
+				for _, member := range cluster.Transports {
+					member.Broadcast(transport.Consensus, []byte("vote"))
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			for id, member := range cluster.Transports {
+				if megabytes := member.GetSendRate() / megabyte; megabytes < 80 {
+					t.Errorf("validator %d has a rate of %d MB/s, expected at least 80", id, megabytes)
+				}
+			}
+		})
+	}
+}
