@@ -187,26 +187,28 @@ func TestSendingRateAfterAChange(t *testing.T) {
 	}
 }
 
-// A process that waits for a core between a ping's timestamp and its departure delays that ping as a queue does.
+// A tunnel that waits for a core delays pings as a queue does, for one sample or for several pauses.
 func TestBriefDelaysDoNotLowerTheRateBelowTheInitialOne(t *testing.T) {
 	const offeredMegabytes, initialMegabytes, stallCount = 9, 11, 12
-	synctest.Test(t, func(t *testing.T) {
-		usual := transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 15 * megabyte}
-		stalled, l, lowCount := usual, newLinkLoad(t, 4, usual), 0
-		stalled.Delay += 150 * time.Millisecond
-		for range stallCount {
-			l.Network.SetConditions(stalled)
-			l.offerLoad(offeredMegabytes, 100*time.Millisecond)
-			l.Network.SetConditions(usual)
-			if l.offerLoad(offeredMegabytes, 400*time.Millisecond); l.Transports[0].GetStats().SendBytesPerSecond < initialMegabytes*megabyte {
-				lowCount++
+	for _, stallTime := range []time.Duration{100 * time.Millisecond, 1300 * time.Millisecond, 1600 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			usual := transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 15 * megabyte}
+			stalled, l, lowCount := usual, newLinkLoad(t, 4, usual), 0
+			stalled.Delay += 150 * time.Millisecond
+			for range stallCount {
+				l.Network.SetConditions(stalled)
+				l.offerLoad(offeredMegabytes, stallTime)
+				l.Network.SetConditions(usual)
+				if l.offerLoad(offeredMegabytes, 400*time.Millisecond); l.Transports[0].GetSendRate() < initialMegabytes*megabyte {
+					lowCount++
+				}
+				l.offerLoad(offeredMegabytes, 800*time.Millisecond)
 			}
-			l.offerLoad(offeredMegabytes, 800*time.Millisecond)
-		}
-		if lowCount > 0 {
-			t.Errorf("the rate was under %d MB/s after %d of %d delays, expected none", initialMegabytes, lowCount, stallCount)
-		}
-	})
+			if lowCount > 0 {
+				t.Errorf("the rate was under %d MB/s after %d of %d delays of %v, expected none", initialMegabytes, lowCount, stallCount, stallTime)
+			}
+		})
+	}
 }
 
 // Each receiver's link is the limit, so the filler pulse, which one validator sends at a time, measures three times the share of a sender.

@@ -268,9 +268,9 @@ func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 	interval, growth, usedRate := train.sentAt-c.previous.sentAt, max(queueDelay-c.previousQueueDelay, 0), train.computeRateSince(c.previous)
 	carriedRate := int(linkShare * usedRate * interval.Seconds() / (interval + growth).Seconds())
 	// A sender that is not busy shares the queue with others, and a lower rate would only delay its own bursts.
-	// A single delay may be this process's wait for a core, whereas the queue of a slow link returns after the pause.
+	// One delay may be a stall of the path, which outlasts a pause, whereas the queue of a slow link drains and then returns.
 	minRate := min(pacer.bytesPerSecond, initialSendBytesPerSecond)
-	if c.hasRecurringQueue && usedRate > busyShare*float64(minRate) {
+	if c.hasRecurringQueue && c.drainCount == 1 && usedRate > busyShare*float64(minRate) {
 		minRate = minSendBytesPerSecond
 	}
 	if queueDelay > maxPause/2 {
