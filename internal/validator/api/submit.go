@@ -79,7 +79,7 @@ func (s *Server) submitTransactions(c *call) error {
 		return err
 	}
 	defer b.unsubscribe()
-	if err := b.acceptRequest(wait > 0); err != nil {
+	if err := b.acceptRequest(wait); err != nil {
 		return err
 	}
 	// The outcomes of what was queued are the caller's, also if one revokes its access key.
@@ -110,7 +110,7 @@ func (b *submission) buildRefusal() *wire.Problem {
 
 // acceptRequest reads the body and decides or queues each transaction. After an error, it has queued none.
 // The checks run in ascending order of cost, so an overloaded validator verifies no signature.
-func (b *submission) acceptRequest(willWait bool) error {
+func (b *submission) acceptRequest(wait time.Duration) error {
 	defer b.releaseBody()
 	body, err := b.readBody()
 	if err != nil {
@@ -120,6 +120,12 @@ func (b *submission) acceptRequest(willWait bool) error {
 	var candidates []candidate
 	if b.hasSmallBody() {
 		candidates, err = b.parseBody(body)
+	}
+	if b.queueErr != nil && areOperations(candidates) {
+		// A key revocation must reach the reserve.
+		if err := b.checkLimits(wait, false); err != nil {
+			return err
+		}
 	}
 	queue := &b.limits.retryQueue
 	if b.queueErr == nil {
@@ -141,14 +147,14 @@ func (b *submission) acceptRequest(willWait bool) error {
 	if err != nil {
 		return err
 	}
-	if candidates, err = b.verifySignatures(candidates, willWait); err != nil {
+	if candidates, err = b.verifySignatures(candidates, wait > 0); err != nil {
 		return err
 	}
 	b.worker.release()
 	if err := b.recheckAccess(); err != nil {
 		return err
 	}
-	if willWait {
+	if wait > 0 {
 		if err := b.subscribe(candidates); err != nil {
 			return err
 		}

@@ -41,6 +41,13 @@ func (b *submission) checkEntry(wait time.Duration) error {
 			return convertBackendError(err)
 		}
 	}
+	return b.checkLimits(wait, mayBeRetry)
+}
+
+// checkLimits applies the caller's limits. If mayBeRetry is set and only the worker queue is late, it sets b.queueErr instead of refusing.
+func (b *submission) checkLimits(wait time.Duration, mayBeRetry bool) error {
+	s, c := b.server, b.call
+	b.queueErr = nil
 	return s.acquireLimit(c, func(limits *callerLimits) error {
 		if c.isMember && limits.transfers.Tokens() < 1 {
 			return newProblem(wire.CodeRateLimited, "firm %d exceeds %.0f transfers per second", c.firm, float64(limits.transfers.Limit()))
@@ -51,7 +58,7 @@ func (b *submission) checkEntry(wait time.Duration) error {
 		maxDelay := computeMaxQueueDelay(s.submitWorkers.queueTimeout, wait)
 		err := s.submitWorkers.checkQueueDelay(&limits.submitQueue, maxDelay)
 		// A settled transfer returns until it is answered, so refusing it unread prolongs the overload. The caches answer it in a queue of its own.
-		if err != nil && mayBeRetry && !c.mayUseReserve && s.submitWorkers.checkQueueDelay(&limits.retryQueue, maxDelay) == nil {
+		if err != nil && mayBeRetry && c.firmRefusal == nil && s.submitWorkers.checkQueueDelay(&limits.retryQueue, maxDelay) == nil {
 			b.queueErr, err = err, nil
 		}
 		return err

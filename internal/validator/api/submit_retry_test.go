@@ -182,3 +182,18 @@ func TestCachesAreActiveOnlyAfterARequestWithoutItsOutcome(t *testing.T) {
 	settleTransfer()
 	expectEqual(t, "activity of the cache after a cancelled request", f.server.waiters.outcomes.IsActive(), true)
 }
+
+func TestLateQueueAnswersAMembersSmallRetryAndAdmitsItsRevocation(t *testing.T) {
+	f := newFixture(t)
+	settled, member := f.sign(farExpiry, f.newTransfer(1)), f.connectTLS(f.secrets.Firms[0].Access)
+	f.certifyAndCache(settled)
+	f.delayQueue(&f.server.limits.getFirmLimits(0).submitQueue)
+	post := func(transaction *protocol.Transaction) reply {
+		return f.request(member, submitPath, strings.NewReader(encodeBody(transaction)), "Prefer", client.PreferResults)
+	}
+	f.expectProblem(post(f.sign(farExpiry, f.newTransfer(1))), client.CodeOverloaded)
+	expectEqual(t, "status of the retry", decodeReply[client.SubmitResponse](f, post(settled)).Results[0].Status, client.StatusSettled)
+	revocation := post(f.signRevocation(protocol.RolePayment, f.secrets.Firms[0].Payment))
+	expectEqual(t, "status of the revocation", decodeReply[client.SubmitResponse](f, revocation).Results[0].Status, client.StatusPending)
+	expectEqual(t, "queued transactions", len(f.takeQueue(0)), 1)
+}
