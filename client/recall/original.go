@@ -25,7 +25,7 @@ func CheckOriginal(firm protocol.FirmID, key protocol.TransferKey, record *clien
 	}
 	transfer, payee := record.Transfer, record.Transfer.Credit.Firm()
 	isKnownToPayee := transfer.Kind == protocol.TransferReservation && record.Status.HasEffect() ||
-		transfer.Kind.IsReturnable() && record.Status == client.StatusSettled && transfer.GetPaymentKey() == key
+		transfer.Kind.IsReturnable() && record.Status == client.StatusSettled
 	switch {
 	case key.Firm != firm && (!isKnownToPayee || payee != firm):
 		return newUnknownError(firm, key)

@@ -91,9 +91,9 @@ func TestRecallIsRefusedAndThenAnsweredByAReturn(t *testing.T) {
 			t.Errorf("the retry has position %s, expected %s", retried, position)
 		}
 		second.requireStatuses(editMessage(request, "FRAD", "DUPL"), "RJCT AM05")
-		if report := payer.requireResponse("/v1/iso20022", buildPlainStatusRequest("<ClrSysRef>"+position+"</ClrSysRef>"), http.StatusOK).Body.String(); strings.Contains(report, "RJCT") {
-			t.Errorf("a status request reports the message as a rejected payment: %s", report)
-		}
+		messageID := payer.ids.HashTransferID("camt.056", "C1").String()
+		payer.requireResponse("/v1/recalls", "", http.StatusOK, messageID)
+		payer.requireStatuses(buildPlainStatusRequest("<OrgnlUETR>"+messageID+"</OrgnlUETR>"), "PDNG AG09")
 		payee.sendForPosition(refusal, "ACTC")
 		payee.requireStatuses(editMessage(refusal, "RJCR", "CNCL"), "RJCT AM05")
 		for reader, expected := range map[*testConnector]string{payee: request, payer: refusal} {
@@ -128,7 +128,7 @@ func TestJSONRecallBecomesADocumentThatTheAnswerCanQuote(t *testing.T) {
 		payer.requireResponse("/v1/recalls", editMessage(request, "DUPL", "FRAD"), http.StatusConflict)
 		document := payee.requireRecalls("", "request DUPL settled 0.00;")[0].Document
 		_, rest, _ := strings.Cut(document, "</CxlId>")
-		references, _, _ := strings.Cut(rest, "<OrgnlIntrBkSttlmAmt")
+		references, _, _ := strings.Cut(rest, "<OrgnlClrSysRef")
 		if !strings.Contains(references, "<OrgnlUETR>") || !strings.Contains(document, "sent &lt;twice&gt;") {
 			t.Fatalf("the generated document lacks the UETR or the text: %s", document)
 		}
