@@ -93,6 +93,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Failed syncs, truncated indexes and the storage version](decisions/storage-recovery.md) | Current |
 | [A period counts quorum round trips](decisions/tick-votes.md) | Current |
 | [The CPU time for each transfer](decisions/transfer-cpu.md) | Current |
+| [Tuning rules in release 0.5](decisions/tuning-rules.md) | Current |
 | [Noticing that no quorum hears a validator](decisions/unheard-verdict.md) | Current |
 | [The validator's CPU for each transfer, after the new data plane](decisions/validator-cpu.md) | **Partly superseded** by [transfer-cpu](decisions/transfer-cpu.md) |
 | [The version 2 rules for keys, work, certificates and the beacon](decisions/version-2-governance-rules.md) | Current |
@@ -105,12 +106,14 @@ Each file records one problem, the options that were tried with their numbers, a
 - [Bounds and fatal errors of the ledger and the node](measurements/bounds-ledger-node.md)
 - [Review of the tests that fixes changed](measurements/changed-tests.md)
 - [Code review](measurements/code-review.md)
+- [Costs of observers, HSM keys, the sending rate and the connector](measurements/component-costs.md)
 - [Showing that the consensus tests can fail](measurements/consensus-mutations.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [The first data plane on the recovery scenarios](measurements/data-plane-baseline.md)
 - [Where the documents contradicted each other](measurements/document-contradictions.md)
 - [Fault runs on real processes and machines](measurements/fault-runs.md)
 - [Faults of comparable systems, and the tests for them](measurements/field-failures.md)
+- [Figures of releases before 0.5](measurements/figures-before-0.5.md)
 - [Figures of the first data plane](measurements/first-data-plane-figures.md)
 - [Does a test fail without each fsync?](measurements/fsync-mutations.md)
 - [Interfaces on a ledger of 10 million transfers](measurements/interface-timings.md)

@@ -3,7 +3,7 @@
 ## Problem
 
 A replaced validator executed all history: by estimate, 12 days for each year at the peak load, and its stake was missing
-meanwhile. A damaged index was rebuilt from genesis too: 57 s for the large ledger of `docs/performance-interfaces.md`.
+meanwhile. A damaged index was rebuilt from genesis too: 57 s for the large ledger of `journal/measurements/figures-before-0.5.md`.
 Nothing compared a validator's stored state with the others', unless a transfer happened to use the wrong value.
 
 ## What a checkpoint is

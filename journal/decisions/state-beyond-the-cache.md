@@ -7,7 +7,7 @@ The resident filters covered 80 million balances, and each other run cost a read
 
 ## Method
 
-docs/capacity.md has the command. 200 million accounts, one validator and its client on 5 shared vCPUs, one run for each figure. The disk did 10,400, 77,000 and 116,000 direct reads/s at depths of 1, 32 and 128.
+docs/performance.md has the command. 200 million accounts, one validator and its client on 5 shared vCPUs, one run for each figure. The disk did 10,400, 77,000 and 116,000 direct reads/s at depths of 1, 32 and 128.
 At 3 reads for a transfer, the limit is 25,700/s at depth 32, and 38,700/s at 128.
 
 To save disk space, the old log segments were deleted, and before the last load and the join also the old entry rows. No lookup or sync reads them.

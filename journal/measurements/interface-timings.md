@@ -1,6 +1,6 @@
 # Interfaces on a ledger of 10 million transfers
 
-Driver: `internal/testtools/interfacebench`. The current table is in `docs/performance-interfaces.md`.
+Driver: `internal/testtools/interfacebench`. The later table is in [figures-before-0.5.md](figures-before-0.5.md).
 
 ## What the first run showed
 

@@ -160,15 +160,16 @@ var documentedTypes = [][2]string{
 	{"Account", "An account"}, {"AccountID", "`Id` of an account"}, {"OtherAccount", "`Othr` of an account"},
 }
 
+// The manual says that every element outside its table is carried.
 func TestManualHasTheClassOfEachElement(t *testing.T) {
-	table := "| Parent | Honored | Carried | Refused |\n| --- | --- | --- | --- |\n"
+	table := "| Parent | Honored | Refused |\n| --- | --- | --- |\n"
 	undocumented := maps.Clone(complexTypes)
 	for _, documented := range documentedTypes {
 		names := make(map[class][]string)
 		for _, child := range complexTypes[documented[0]].fields {
 			names[child.class] = slices.Compact(append(names[child.class], child.name))
 		}
-		table += fmt.Sprintf("| %s | %s | %s | %s |\n", documented[1], strings.Join(names[classHonored], " "), strings.Join(names[classCarried], " "), strings.Join(names[classRefused], " "))
+		table += fmt.Sprintf("| %s | %s | %s |\n", documented[1], strings.Join(names[classHonored], " "), strings.Join(names[classRefused], " "))
 		delete(undocumented, documented[0])
 	}
 	for name, definition := range undocumented {

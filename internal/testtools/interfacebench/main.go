@@ -1,6 +1,6 @@
 // Command interfacebench builds a ledger of a given size on one validator, and times the API's routes and
 // the dovetail commands on it. It also times the launch, administration and devnet commands for a given
-// number of validators. docs/performance-interfaces.md has its usage and results.
+// number of validators. docs/performance.md has its usage.
 package main
 
 import (

@@ -19,28 +19,28 @@ import (
 // Promise names a rule of the checker.
 type Promise string
 
-// Promises. docs/lab.md describes each.
+// Promises, each with what violates it. Package report applies the three that precede PromiseRunCompleted.
 const (
-	PromiseOneBlockPerHeight Promise = "one_block_per_height"
-	PromiseStablePosition    Promise = "stable_position"
-	PromiseAppendOnly        Promise = "append_only_reads"
-	PromiseVerifiableChain   Promise = "verifiable_chain"
-	PromiseMoney             Promise = "money_conserved"
-	PromiseReturns           Promise = "returns_within_original"
-	PromiseGroups            Promise = "groups_are_atomic"
-	PromiseFunding           Promise = "funding_within_limits"
-	PromisePending           Promise = "pending_ends_once"
-	PromiseExpiry            Promise = "expiry_is_final"
-	PromiseSignature         Promise = "signature_required"
-	PromiseHonestVotes       Promise = "no_conflicting_votes"
-	PromiseEvidence          Promise = "valid_evidence"
-	PromiseNoExit            Promise = "no_unexpected_exit"
-	PromiseResolved          Promise = "transfers_resolve"
-	PromiseCaughtUp          Promise = "validators_catch_up"
-	PromiseRecovery          Promise = "latency_recovers"         // package report applies it
-	PromiseUpgradeInterval   Promise = "upgrade_keeps_interval"   // package report applies it
-	PromiseIntervalChange    Promise = "interval_changes_on_time" // package report applies it
-	PromiseRunCompleted      Promise = "run_completed"
+	PromiseOneBlockPerHeight Promise = "one_block_per_height"     // two block hashes at one height
+	PromiseStablePosition    Promise = "stable_position"          // a position, result or content that differs between responses or from the header; a missing certified transfer
+	PromiseAppendOnly        Promise = "append_only_reads"        // a head below one that the validator showed before; a wrong or missing block
+	PromiseVerifiableChain   Promise = "verifiable_chain"         // a block that does not verify from genesis
+	PromiseMoney             Promise = "money_conserved"          // a result or balance that differs from the replay; an entry that no response explains
+	PromiseReturns           Promise = "returns_within_original"  // returns that together exceed their original
+	PromiseGroups            Promise = "groups_are_atomic"        // a group of which only some legs settle
+	PromiseFunding           Promise = "funding_within_limits"    // funding beyond the agent's limits
+	PromisePending           Promise = "pending_ends_once"        // a reservation or queued payment that ends twice, late or never; an overdraft by offsetting
+	PromiseExpiry            Promise = "expiry_is_final"          // a position after the expiry, or an early or false expired
+	PromiseSignature         Promise = "signature_required"       // a position for a wrongly signed transfer
+	PromiseHonestVotes       Promise = "no_conflicting_votes"     // an honest validator's equivocation
+	PromiseEvidence          Promise = "valid_evidence"           // a false proof of an equivocation
+	PromiseNoExit            Promise = "no_unexpected_exit"       // an exit that no fault caused
+	PromiseResolved          Promise = "transfers_resolve"        // a valid transfer without an outcome after DrainLimit
+	PromiseCaughtUp          Promise = "validators_catch_up"      // an honest validator that is still behind after DrainLimit
+	PromiseRecovery          Promise = "latency_recovers"         // a final_p99 over 1.25 times usual_p99
+	PromiseUpgradeInterval   Promise = "upgrade_keeps_interval"   // a time between blocks above max_interval_ms
+	PromiseIntervalChange    Promise = "interval_changes_on_time" // a set_round_interval without effect, or a later block beyond max_lateness_ms
+	PromiseRunCompleted      Promise = "run_completed"            // an incomplete history or audit; a fault that could not be applied
 )
 
 const (

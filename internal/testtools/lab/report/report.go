@@ -1,4 +1,4 @@
-// Package report turns a checked history into the JSON and HTML reports. docs/lab.md describes each field.
+// Package report turns a checked history into the JSON and HTML reports. docs/lab.md defines the main figures.
 package report
 
 import (
