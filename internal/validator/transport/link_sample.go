@@ -149,67 +149,6 @@ func (c *RateControl) startSample(targetNoise time.Duration, now instant) {
 	c.sendTrain(now)
 }
 
-// sendFillerPulse sends about byteCount of padding to the sample's peers, and then the train afterPulse.
-func (c *RateControl) sendFillerPulse(byteCount int, now instant) {
-	s := &c.sample
-	// The peers take turns, and the turns of the second half end with a ping. The train itself can pass an overflowed queue.
-	const turnCount = 2 * fillerPingCount
-	peerPackets := max(byteCount/MinPathMTU/len(s.peers), turnCount)
-	for turn := range turnCount {
-		for _, known := range s.peers {
-			for remaining := (peerPackets + turn) / turnCount; remaining > 0; remaining-- {
-				if turn < fillerPingCount || remaining > 1 {
-					c.prober.SendPadding(known.id, reducedDatagram)
-				} else {
-					c.prober.SendPing(known.id, s.trains[beforePulse].getFillerTimestamp(), reducedDatagram)
-					known.missingFillerPongs++
-				}
-			}
-		}
-	}
-	c.sendTrain(now)
-	s.trains[afterPulse].sentBytes += len(s.peers) * peerPackets * MinPathMTU
-}
-
-// hasOverflowed reports that the pulse lost clearly more of its pings to known than the train before it.
-func (s *linkSample) hasOverflowed(known *samplePeer) bool {
-	beforeCount, fillerPongCount := known.delays[beforePulse].count, fillerPingCount-known.missingFillerPongs
-	return !known.hasPaddedPong || 2*known.delays[afterPulse].count < beforeCount || 3*fillerPongCount*s.pingCount < 2*fillerPingCount*beforeCount
-}
-
-// judgePulse returns the answered peers for which the pulse did not overflow a queue, and whether it did for at least half of them.
-// isKnown is false while that depends on pongs that may only be late.
-func (s *linkSample) judgePulse(answered []*samplePeer) (intact []*samplePeer, isOverflow, isKnown bool) {
-	lostCount := 0
-	for _, known := range answered {
-		if !s.hasOverflowed(known) {
-			intact = append(intact, known)
-		} else if known.hasCheckPong {
-			lostCount++
-		}
-	}
-	isOverflow = 2*lostCount >= len(answered)
-	return intact, isOverflow, isOverflow || 2*len(intact) > len(answered)
-}
-
-// checkOverflow pings the peers that lack pongs after a pulse, and reports whether the sample must wait for them.
-func (c *RateControl) checkOverflow(now instant) (mustWait bool) {
-	s := &c.sample
-	if len(s.trains) <= afterPulse || now >= s.trains[beforePulse].sentAt+sampleTimeout {
-		return false
-	}
-	_, _, isKnown := s.judgePulse(s.listMeasured(beforePulse))
-	if !isKnown && now >= s.checkDue {
-		s.checkDue = now + maxPause
-		for _, known := range s.peers {
-			if !known.hasCheckPong && s.hasOverflowed(known) && c.prober.GetSession(known.id) == known.session {
-				c.prober.SendPing(known.id, s.trains[beforePulse].getCheckTimestamp(), 0)
-			}
-		}
-	}
-	return !isKnown
-}
-
 func (c *RateControl) sendTrain(now instant) {
 	s := &c.sample
 	train := pingTrain{sentAt: now, sentBytes: c.pacer.sentBytes}
@@ -329,50 +268,4 @@ func measureQueueDelay(peers []*samplePeer, now instant) (queueDelay time.Durati
 		}
 	}
 	return queueDelay
-}
-
-// computeLikelyPulseDelay returns the midhinge of the delays that the pulse added.
-func computeLikelyPulseDelay(peers []*samplePeer) time.Duration {
-	lower, upper := getQuantile(peers, 0.25, (*samplePeer).getPulseDelay), getQuantile(peers, 0.75, (*samplePeer).getPulseDelay)
-	return max((lower+upper)/2, 0)
-}
-
-// estimatePulseDelay returns the likely delay that the pulse added, plus its margin of error.
-func (s *linkSample) estimatePulseDelay(peers []*samplePeer) time.Duration {
-	return computeLikelyPulseDelay(peers) + s.computeMargin(peers)
-}
-
-// computeMargin returns the margin of error of computeLikelyPulseDelay.
-func (s *linkSample) computeMargin(peers []*samplePeer) time.Duration {
-	measurementCount := len(peers)
-	for _, known := range peers {
-		if known.hasSimilarSpreads() {
-			measurementCount++
-		}
-	}
-	return time.Duration(2 * float64(s.getNoise()) / math.Sqrt(float64(measurementCount)))
-}
-
-// inferJitter returns the jitter whose noise is the median deviation of the peers' pulse delays, up to maxPause.
-// In-order jitter shows only there, because the earlier packets to a peer delay all pings of a train alike.
-func (s *linkSample) inferJitter(peers []*samplePeer) time.Duration {
-	median := getQuantile(peers, 0.5, (*samplePeer).getPulseDelay)
-	deviation := getQuantile(peers, 0.5, func(known *samplePeer) time.Duration { return (known.getPulseDelay() - median).Abs() })
-	return min(min(deviation, maxPause)*time.Duration(s.pingCount), maxPause)
-}
-
-// hasSimilarSpreads means that the pulse shifted the train as a whole, so that its lowest delay is a second measurement.
-// Under in-order jitter, the pulse's packets also raise the lowest delay towards the highest.
-func (p *samplePeer) hasSimilarSpreads() bool {
-	before, after := p.delays[beforePulse].getSpread(), p.delays[afterPulse].getSpread()
-	return (after - before).Abs() < min(before, after)/3
-}
-
-// getPulseDelay returns the delay that the pulse added for this peer.
-func (p *samplePeer) getPulseDelay() time.Duration {
-	before, after := p.delays[beforePulse], p.delays[afterPulse]
-	if p.hasSimilarSpreads() {
-		return (after.highest - before.highest + after.lowest - before.lowest) / 2
-	}
-	return after.highest - before.highest
 }

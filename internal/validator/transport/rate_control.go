@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -165,15 +164,6 @@ func (c *RateControl) advanceSampling(consensusBytes, bulkBytes int, now instant
 	}
 }
 
-// isPulseComplete ends a pulse with a burst's last packet. A short queue drains between two bursts, so at any other
-// time the padded pings could pass a queue that the pulse has overflowed.
-func (c *RateControl) isPulseComplete(backlogBytes int, now instant) bool {
-	pacer := &c.pacer
-	excessBytes := pacer.sentBytes - c.sample.trains[beforePulse].sentBytes - pacer.pulseBytes
-	isLastBurst := excessBytes >= 0 || backlogBytes < c.getQuantumBytes()
-	return excessBytes >= pacingQuantumBytes || isLastBurst && pacer.GetReadyTime(Data, MaxDatagram) > now
-}
-
 // getQuantumBytes returns the least that the sender waits for.
 func (c *RateControl) getQuantumBytes() int {
 	if c.hasShortQueue {
@@ -285,65 +275,4 @@ func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 		c.pulseDue = pacer.pausedUntil + congestedPulseInterval
 	}
 	pacer.setRate(max(min(carriedRate, pacer.bytesPerSecond), min(int(usedRate), pacer.bytesPerSecond)/2, minRate), now)
-}
-
-// evaluatePulse raises the rate to what the pulse has proved.
-func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
-	sample, oldRate := &c.sample, c.pacer.bytesPerSecond
-	before, after := sample.trains[beforePulse], sample.trains[afterPulse]
-	intact, isOverflow, isKnown := sample.judgePulse(answered)
-	if !isKnown {
-		c.pulseDue = now + minPulseInterval
-		return
-	}
-	rateBeforeRise, likelyRate, maxInterval := c.rateBeforeRise, 0.0, maxPulseInterval
-	if c.rateBeforeRise = 0; isOverflow {
-		if c.hasSlowOverflow {
-			c.pacer.setRate(max(int(float64(oldRate)/slowPulseFactor), minSendBytesPerSecond), now)
-		}
-		if c.hasShortQueue {
-			c.pulseInterval = 0
-		}
-		c.hasShortQueue, c.hasSlowOverflow = true, c.hasShortQueue
-		c.calibrationDue = 0 // Filler is not paced, so it would only overflow the queue again.
-	} else {
-		c.hasSlowOverflow = false
-		sample.jitter = max(sample.jitter, sample.inferJitter(intact))
-		// A queue that held half of a pulse is long enough.
-		c.hasShortQueue = c.hasShortQueue && computeLikelyPulseDelay(intact) < basePulseTime/2
-		sendTime := after.sentAt - before.sentAt
-		duration := max(sendTime+sample.estimatePulseDelay(intact), time.Duration(float64(sendTime+getQuantile(intact, 0.75, (*samplePeer).getPulseDelay))/linkShare))
-		byteCount, likelyDuration := float64(after.sentBytes-before.sentBytes), sendTime+computeLikelyPulseDelay(intact)
-		provedRate := min(byteCount/duration.Seconds(), maxOvershoot*byteCount/(likelyDuration+worstErrorMargins*sample.computeMargin(intact)).Seconds())
-		likelyRate = byteCount / likelyDuration.Seconds()
-		if newRate := int(min(provedRate, peakRateFactor*float64(oldRate))); newRate > oldRate {
-			c.rateBeforeRise = oldRate
-			c.pacer.setRate(newRate, now)
-		} else if !c.hasShortQueue && 2*(sendTime+after.lateness) > likelyDuration {
-			// The sender took longer than the link, so this pulse has measured its waits for a core.
-			maxInterval = latePulseInterval
-		} else if rateBeforeRise > 0 && likelyRate < float64(oldRate) {
-			// The rise was an error of measurement, which a standing queue would show only a round trip later.
-			c.pacer.setRate(min(oldRate, max(int(likelyRate), rateBeforeRise)), now)
-		}
-	}
-	// One noisy pulse must not end a series of rises while its likely rate is still well above the proved one.
-	isInconclusive := c.pulseInterval == 0 && likelyRate >= pulseGain*float64(c.pacer.bytesPerSecond)
-	if float64(c.pacer.bytesPerSecond) >= pulseGain*float64(oldRate) {
-		c.pulseInterval = 0
-	} else {
-		c.pulseInterval = min(max(2*c.pulseInterval, minPulseInterval), maxInterval)
-		// The slowest peer is replaced, because the limit may be its own link.
-		// Every other time it is the oldest, because faulty peers would otherwise stay until they are the majority.
-		if c.replacesOldest = !c.replacesOldest; len(c.peers) > samplePeerCount {
-			replaced := sample.peers[0]
-			if !c.replacesOldest && !isOverflow {
-				replaced = slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
-			}
-			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == replaced })
-		}
-	}
-	if c.pulseDue = now; !isInconclusive {
-		c.pulseDue += c.pulseInterval
-	}
 }

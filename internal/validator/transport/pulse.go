@@ -1,0 +1,185 @@
+package transport
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// isPulseComplete ends a pulse with a burst's last packet. A short queue drains between two bursts, so at any other
+// time the padded pings could pass a queue that the pulse has overflowed.
+func (c *RateControl) isPulseComplete(backlogBytes int, now instant) bool {
+	pacer := &c.pacer
+	excessBytes := pacer.sentBytes - c.sample.trains[beforePulse].sentBytes - pacer.pulseBytes
+	isLastBurst := excessBytes >= 0 || backlogBytes < c.getQuantumBytes()
+	return excessBytes >= pacingQuantumBytes || isLastBurst && pacer.GetReadyTime(Data, MaxDatagram) > now
+}
+
+// evaluatePulse raises the rate to what the pulse has proved.
+func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
+	sample, oldRate := &c.sample, c.pacer.bytesPerSecond
+	before, after := sample.trains[beforePulse], sample.trains[afterPulse]
+	intact, isOverflow, isKnown := sample.judgePulse(answered)
+	if !isKnown {
+		c.pulseDue = now + minPulseInterval
+		return
+	}
+	rateBeforeRise, likelyRate, maxInterval := c.rateBeforeRise, 0.0, maxPulseInterval
+	if c.rateBeforeRise = 0; isOverflow {
+		if c.hasSlowOverflow {
+			c.pacer.setRate(max(int(float64(oldRate)/slowPulseFactor), minSendBytesPerSecond), now)
+		}
+		if c.hasShortQueue {
+			c.pulseInterval = 0
+		}
+		c.hasShortQueue, c.hasSlowOverflow = true, c.hasShortQueue
+		c.calibrationDue = 0 // Filler is not paced, so it would only overflow the queue again.
+	} else {
+		c.hasSlowOverflow = false
+		sample.jitter = max(sample.jitter, sample.inferJitter(intact))
+		// A queue that held half of a pulse is long enough.
+		c.hasShortQueue = c.hasShortQueue && computeLikelyPulseDelay(intact) < basePulseTime/2
+		sendTime := after.sentAt - before.sentAt
+		duration := max(sendTime+sample.estimatePulseDelay(intact), time.Duration(float64(sendTime+getQuantile(intact, 0.75, (*samplePeer).getPulseDelay))/linkShare))
+		byteCount, likelyDuration := float64(after.sentBytes-before.sentBytes), sendTime+computeLikelyPulseDelay(intact)
+		provedRate := min(byteCount/duration.Seconds(), maxOvershoot*byteCount/(likelyDuration+worstErrorMargins*sample.computeMargin(intact)).Seconds())
+		likelyRate = byteCount / likelyDuration.Seconds()
+		if newRate := int(min(provedRate, peakRateFactor*float64(oldRate))); newRate > oldRate {
+			c.rateBeforeRise = oldRate
+			c.pacer.setRate(newRate, now)
+		} else if !c.hasShortQueue && 2*(sendTime+after.lateness) > likelyDuration {
+			// The sender took longer than the link, so this pulse has measured its waits for a core.
+			maxInterval = latePulseInterval
+		} else if rateBeforeRise > 0 && likelyRate < float64(oldRate) {
+			// The rise was an error of measurement, which a standing queue would show only a round trip later.
+			c.pacer.setRate(min(oldRate, max(int(likelyRate), rateBeforeRise)), now)
+		}
+	}
+	// One noisy pulse must not end a series of rises while its likely rate is still well above the proved one.
+	isInconclusive := c.pulseInterval == 0 && likelyRate >= pulseGain*float64(c.pacer.bytesPerSecond)
+	if float64(c.pacer.bytesPerSecond) >= pulseGain*float64(oldRate) {
+		c.pulseInterval = 0
+	} else {
+		c.pulseInterval = min(max(2*c.pulseInterval, minPulseInterval), maxInterval)
+		// The slowest peer is replaced, because the limit may be its own link.
+		// Every other time it is the oldest, because faulty peers would otherwise stay until they are the majority.
+		if c.replacesOldest = !c.replacesOldest; len(c.peers) > samplePeerCount {
+			replaced := sample.peers[0]
+			if !c.replacesOldest && !isOverflow {
+				replaced = slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
+			}
+			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == replaced })
+		}
+	}
+	if c.pulseDue = now; !isInconclusive {
+		c.pulseDue += c.pulseInterval
+	}
+}
+
+// sendFillerPulse sends about byteCount of padding to the sample's peers, and then the train afterPulse.
+func (c *RateControl) sendFillerPulse(byteCount int, now instant) {
+	s := &c.sample
+	// The peers take turns, and the turns of the second half end with a ping. The train itself can pass an overflowed queue.
+	const turnCount = 2 * fillerPingCount
+	peerPackets := max(byteCount/MinPathMTU/len(s.peers), turnCount)
+	for turn := range turnCount {
+		for _, known := range s.peers {
+			for remaining := (peerPackets + turn) / turnCount; remaining > 0; remaining-- {
+				if turn < fillerPingCount || remaining > 1 {
+					c.prober.SendPadding(known.id, reducedDatagram)
+				} else {
+					c.prober.SendPing(known.id, s.trains[beforePulse].getFillerTimestamp(), reducedDatagram)
+					known.missingFillerPongs++
+				}
+			}
+		}
+	}
+	c.sendTrain(now)
+	s.trains[afterPulse].sentBytes += len(s.peers) * peerPackets * MinPathMTU
+}
+
+// hasOverflowed reports that the pulse lost clearly more of its pings to known than the train before it.
+func (s *linkSample) hasOverflowed(known *samplePeer) bool {
+	beforeCount, fillerPongCount := known.delays[beforePulse].count, fillerPingCount-known.missingFillerPongs
+	return !known.hasPaddedPong || 2*known.delays[afterPulse].count < beforeCount || 3*fillerPongCount*s.pingCount < 2*fillerPingCount*beforeCount
+}
+
+// judgePulse returns the answered peers for which the pulse did not overflow a queue, and whether it did for at least half of them.
+// isKnown is false while that depends on pongs that may only be late.
+func (s *linkSample) judgePulse(answered []*samplePeer) (intact []*samplePeer, isOverflow, isKnown bool) {
+	lostCount := 0
+	for _, known := range answered {
+		if !s.hasOverflowed(known) {
+			intact = append(intact, known)
+		} else if known.hasCheckPong {
+			lostCount++
+		}
+	}
+	isOverflow = 2*lostCount >= len(answered)
+	return intact, isOverflow, isOverflow || 2*len(intact) > len(answered)
+}
+
+// checkOverflow pings the peers that lack pongs after a pulse, and reports whether the sample must wait for them.
+func (c *RateControl) checkOverflow(now instant) (mustWait bool) {
+	s := &c.sample
+	if len(s.trains) <= afterPulse || now >= s.trains[beforePulse].sentAt+sampleTimeout {
+		return false
+	}
+	_, _, isKnown := s.judgePulse(s.listMeasured(beforePulse))
+	if !isKnown && now >= s.checkDue {
+		s.checkDue = now + maxPause
+		for _, known := range s.peers {
+			if !known.hasCheckPong && s.hasOverflowed(known) && c.prober.GetSession(known.id) == known.session {
+				c.prober.SendPing(known.id, s.trains[beforePulse].getCheckTimestamp(), 0)
+			}
+		}
+	}
+	return !isKnown
+}
+
+// computeLikelyPulseDelay returns the midhinge of the delays that the pulse added.
+func computeLikelyPulseDelay(peers []*samplePeer) time.Duration {
+	lower, upper := getQuantile(peers, 0.25, (*samplePeer).getPulseDelay), getQuantile(peers, 0.75, (*samplePeer).getPulseDelay)
+	return max((lower+upper)/2, 0)
+}
+
+// estimatePulseDelay returns the likely delay that the pulse added, plus its margin of error.
+func (s *linkSample) estimatePulseDelay(peers []*samplePeer) time.Duration {
+	return computeLikelyPulseDelay(peers) + s.computeMargin(peers)
+}
+
+// computeMargin returns the margin of error of computeLikelyPulseDelay.
+func (s *linkSample) computeMargin(peers []*samplePeer) time.Duration {
+	measurementCount := len(peers)
+	for _, known := range peers {
+		if known.hasSimilarSpreads() {
+			measurementCount++
+		}
+	}
+	return time.Duration(2 * float64(s.getNoise()) / math.Sqrt(float64(measurementCount)))
+}
+
+// inferJitter returns the jitter whose noise is the median deviation of the peers' pulse delays, up to maxPause.
+// In-order jitter shows only there, because the earlier packets to a peer delay all pings of a train alike.
+func (s *linkSample) inferJitter(peers []*samplePeer) time.Duration {
+	median := getQuantile(peers, 0.5, (*samplePeer).getPulseDelay)
+	deviation := getQuantile(peers, 0.5, func(known *samplePeer) time.Duration { return (known.getPulseDelay() - median).Abs() })
+	return min(min(deviation, maxPause)*time.Duration(s.pingCount), maxPause)
+}
+
+// hasSimilarSpreads means that the pulse shifted the train as a whole, so that its lowest delay is a second measurement.
+// Under in-order jitter, the pulse's packets also raise the lowest delay towards the highest.
+func (p *samplePeer) hasSimilarSpreads() bool {
+	before, after := p.delays[beforePulse].getSpread(), p.delays[afterPulse].getSpread()
+	return (after - before).Abs() < min(before, after)/3
+}
+
+// getPulseDelay returns the delay that the pulse added for this peer.
+func (p *samplePeer) getPulseDelay() time.Duration {
+	before, after := p.delays[beforePulse], p.delays[afterPulse]
+	if p.hasSimilarSpreads() {
+		return (after.highest - before.highest + after.lowest - before.lowest) / 2
+	}
+	return after.highest - before.highest
+}
