@@ -59,3 +59,10 @@ Continuing a download at another peer was not built: an invalid object would no 
 
 **Limits.** With a round trip of 3 s and 30% loss, catch-up applies 0 to 4 blocks in 120 s, no more than before, and none at 10 s or with 60% loss. It depends on the queue draining.
 Initiations to a peer without any session are still sent each second while messages wait. The sending rate does not fall under loss that small and large packets share.
+
+## Review
+
+- **A flapping partition** among 2,000 validators used up the sweeps and the token buckets: a repeat was noticed after up to 28 s, and its end after up to 8.8 s. A survey that every peer answers in time, within 5 s of a lost quorum, now renews both
+  limits of sweeps. That takes 3.1 to 3.6 s and 1.0 to 1.7 s, and the control traffic behind an overloaded link is unchanged.
+- **An inflated loss rate** did no harm. With 9 of 30 peers that send one chunk for each request, `lossRate` reached 0.23, and one simulated catch-up took 3.4 s, against 4.2 s without the scaled limits and 3.0 s without those peers.
+- **A stall of the path** of 1.3 or 1.6 s outlasts a pause, and looked like a recurring queue once three pauses were allowed. Only a queue that drained and returned now lowers the rate below the initial one.

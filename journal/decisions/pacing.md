@@ -91,3 +91,42 @@ The last two gained nothing that the noise shows, and were dropped. The benchmar
 than a validator, and overstates the gain of recycling. AES-GCM is 1.3 µs of what remains, and system calls 1.7.
 
 A second receive goroutine was not built. In a profile at 100 MB/s the one goroutine used 0.15 core.
+
+## A sudden queue
+
+`TestRoundsKeepTheirIntervalAndMemoryIsBoundedAtTenTimesPeakLoad` failed one run in six. Its four validators share each other's inbound links of 12.5 MB/s, and each had measured 74 MB/s alone.
+A trace showed four faults. The longest gaps are of four runs each, and of twelve in the last row:
+
+| Rules, cumulative | Gap, in s |
+| --- | --- |
+| Before | 2.8 to 3.1 |
+| The samples' interval grows only with the time for which the load and the queue have been calm | 2.7 to 2.9 |
+| The rate falls to at least half of what was sent. Half of an unused rate had no effect | 2.3 to 2.85 |
+| A delay belongs to the path after three pauses, because the other senders fill the queue during one | 2.05 to 2.85, and 3.0 in a repeat |
+| Instead, only a delay that a pause leaves unchanged does; dropped | 2.1 to 3.1 |
+| **Three pauses, and no pulse for 2 s after a queue that two samples found** | 2.05 to 2.7 |
+
+With those rules 40 of 40 runs passed, at 2.05 to 2.85 s. In the transport alone, the median loss at the links fell from over 4,000 of 63,000 shards to 0.
+13 of those runs still had one block a second late. In one traced run the proposal was valid at once, and the prepare quorum followed only a repeat of the committee votes, 1 s later. Probably a short queue splits those votes.
+
+The simulator's drains are unchanged. `small-uplinks`, 12 seeds: 22 to 34 s before, and 22 to 30 s after; with a queue of 5 ms, 4 seeds: 32 s, and 30 to 32 s.
+
+## Waits for a core
+
+In `national-2000`, a gateway's rate fell from 14.6 to 2.7 MB/s on an idle link. That is 14.6 divided five times by `slowPulseFactor`, so the cause was probably false overflows, and not the false queue that [repairs-in-a-backlog.md](repairs-in-a-backlog.md) assumed.
+Arrival times already came from the kernel.
+
+| What a wait looked like | Rule |
+| --- | --- |
+| A queue, between a train's timestamp and its write | The sender wakes again after the write, and that time is subtracted |
+| An overflow, when pongs came over 260 ms late | A pong is lost only once the peer has answered a later ping. The loss sample has the same rule |
+| A slow link, during a pulse | A pulse that took the sender longer than the link undoes no rise, and the next follows within 0.5 s |
+
+`TestCPUWaitsDoNotLowerTheSendingRate` offers 15 MB/s to a link of 125, while every process waits half of the time, for up to 50, 200 or 600 ms. The rate fell to between 8 and 14 MB/s in 8 of 15 runs before, and in none of 36 after. The rules were not measured separately.
+
+**Siblings.** Their bytes are no longer counted, delayed or sampled, and the data plane's bound is the rate times the site's size. The cost is that nothing paces a LAN that is slower than the load.
+
+**Few peers.** With up to four peers, two simultaneous filler pulses need 152 control frames, and the burst was 100. In real runs, 6 of 24 validators took that loss for a short queue and stayed at 11.5 MB/s. With a burst of 200, none of 24 did.
+
+**Real processes did not reproduce the fall.** Two sites of four validators at 20,000/s on four shared cores, three alternating runs: the rates stayed at 86 to 92 MB/s before, and at 60 to 92 after.
+The host was 99% busy, and the p99 was 12 to 14 s before and 11 to 20 s after. The rules have not run on many hosts.

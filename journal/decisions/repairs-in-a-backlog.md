@@ -54,5 +54,4 @@ On a modelled link of 15 MB/s whose delay rises by 150 ms for 0.1 s at a time, t
 ## Open
 
 - Assignments could leave over tens of milliseconds, or twice, as forwards do.
-- The pacer charges the shards for siblings, which are most of a site member's bytes, to the uplink.
 - Loss at a gateway's own site lowers its capacity although the quorum delay shows no queue.

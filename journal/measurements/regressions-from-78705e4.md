@@ -12,9 +12,11 @@ One host with 32 cores; three alternating runs of each commit. No run had a viol
 
 In the run of 44.5 s the machine itself waited for cores. The causes of the first and third rows are not known. [one-rate.md](../decisions/one-rate.md) expected up to 2 s more drain on fast links, and hints add 6% of bytes.
 
-## Open: the pacer finds a sudden queue late
+## The pacer found a sudden queue late
 
-`TestRoundsKeepTheirIntervalAndMemoryIsBoundedAtTenTimesPeakLoad` allows a gap of 3 s between blocks, and fails about one run in six. Its limit is right, and stays.
+[pacing.md](../decisions/pacing.md#a-sudden-queue) has the causes and the fix.
+
+`TestRoundsKeepTheirIntervalAndMemoryIsBoundedAtTenTimesPeakLoad` allows a gap of 3 s between blocks, and failed about one run in six. Its limit is right, and stays.
 
 | Commit | Longest gap, in s | Runs |
 | --- | --- | --- |
