@@ -221,6 +221,9 @@ func (s *sites) maintain() {
 	}
 }
 
+// ListSiteGroups is site.Router.ListGroups.
+func (c *Core) ListSiteGroups() []site.Group { return c.sites.router.ListGroups(c.now) }
+
 // SiteStatistics describe this validator's site.
 type SiteStatistics struct {
 	// SiteCount includes the sites of one, and SiblingCount excludes this validator.

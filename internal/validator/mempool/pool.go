@@ -20,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/site"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -164,6 +165,13 @@ func (p *Pool) SetValidators(snapshot *protocol.Snapshot, identity *Identity) {
 
 // SetSites sets this validator's site and its peers. A peer outside the snapshot gets shards only once it is listed here.
 func (p *Pool) SetSites(sites dataplane.SitesChanged) { p.postEvent(sites) }
+
+// ListSiteGroups is dataplane.Core.ListSiteGroups.
+func (p *Pool) ListSiteGroups() []site.Group {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.core.ListSiteGroups()
+}
 
 // OnCommit releases the batches of block. The caller calls it for every block, in order, after the ledger has
 // committed it; that includes the blocks of a catch-up.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
@@ -144,17 +143,6 @@ func (n *node) performAction(ctx context.Context, action consensus.Action) {
 
 func (n *node) encodeMessage(message consensus.Message) []byte {
 	return consensus.EncodeMessageUnder(n.coreVersion.Rules(), message)
-}
-
-func (n *node) broadcastMessage(message consensus.Message) {
-	data := n.encodeMessage(message)
-	if consensus.FollowsStakeOrder(message) {
-		n.messenger.Broadcast(transport.Consensus, data)
-		return
-	}
-	peers := n.messenger.ListPeers()
-	mathrand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	n.messenger.Multicast(transport.Consensus, peers, data)
 }
 
 // saveVoteRecord saves the record of round. It never waits for a batch: a timeout vote needs none, and the core

@@ -196,6 +196,8 @@ func (c stateCollector) collectTransport(sink metricSink) {
 	sink.addCounter("udp_received_packets", "Datagrams received.", statistics.ReceivedPackets)
 	sink.addCounter("udp_sent_packets", "Datagrams sent.", statistics.SentPackets)
 	sink.addCounter("udp_rejected_packets", "Datagrams that were malformed, unauthenticated or replayed.", statistics.RejectedPackets)
+	sink.addCounter("site_consensus_passes", "Copies of other validators' consensus messages for siblings.", statistics.SentPasses, "result", "sent")
+	sink.addCounter("site_consensus_passes", "Copies of other validators' consensus messages for siblings.", statistics.RefusedPasses, "result", "refused")
 	sink.addCounter("handshakes", "Sessions derived.", statistics.Handshakes)
 	for channel, name := range [transport.ChannelCount]string{transport.Consensus: "consensus", transport.Data: "data", transport.Fetch: "fetch"} {
 		counters := &statistics.Channels[channel]

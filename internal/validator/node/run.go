@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	mathrand "math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -32,12 +33,13 @@ type node struct {
 
 	messages *messageQueue
 	events   chan consensus.Event
-	// responses, observedVotes, coreSets, coreHeight (of the core's head) and coreVersion (of its round) belong to the consensus goroutine.
-	coreSets      map[uint64]*verify.ValidatorSet
-	coreHeight    uint64
-	coreVersion   protocol.Version
-	responses     responseLimiter
-	observedVotes map[string]protocol.Hash
+	// responses, siteBroadcasts, observedVotes, coreSets, coreHeight (of the core's head) and coreVersion (of its round) belong to the consensus goroutine.
+	coreSets       map[uint64]*verify.ValidatorSet
+	coreHeight     uint64
+	coreVersion    protocol.Version
+	responses      responseLimiter
+	siteBroadcasts siteBroadcasts
+	observedVotes  map[string]protocol.Hash
 
 	coreMutex sync.Mutex
 	core      *consensus.Core
@@ -56,6 +58,8 @@ type node struct {
 	clockOrigin atomic.Int64
 	// isUnheard is the verdict of the monitor's unheardDetector.
 	isUnheard atomic.Bool
+	// hasRemoteSites reports that the transport has a site to which it sends one copy.
+	hasRemoteSites atomic.Bool
 }
 
 // openNode opens a validator's files and sockets, calls use, and closes them.
@@ -70,14 +74,15 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 		return fmt.Errorf("key_directory: %w", err)
 	}
 	n := &node{
-		candidates:    newCandidates(),
-		seeds:         newSeedFile(options.FS, config.DataDirectory),
-		messages:      newMessageQueue(),
-		responses:     newResponseLimiter(),
-		events:        make(chan consensus.Event, maxQueuedEvents),
-		coreSets:      make(map[uint64]*verify.ValidatorSet),
-		endorsedKeys:  make(map[protocol.ValidatorID]endorsedKey),
-		observedVotes: make(map[string]protocol.Hash),
+		candidates:     newCandidates(),
+		siteBroadcasts: siteBroadcasts{keyOffset: uint64(mathrand.Uint32())},
+		seeds:          newSeedFile(options.FS, config.DataDirectory),
+		messages:       newMessageQueue(),
+		responses:      newResponseLimiter(),
+		events:         make(chan consensus.Event, maxQueuedEvents),
+		coreSets:       make(map[uint64]*verify.ValidatorSet),
+		endorsedKeys:   make(map[protocol.ValidatorID]endorsedKey),
+		observedVotes:  make(map[string]protocol.Hash),
 	}
 	n.config, n.options, n.role = config, options, n
 	n.keys.Store(directory)

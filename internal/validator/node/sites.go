@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/release"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -36,6 +37,7 @@ func (n *node) runSites(ctx context.Context) {
 		if hasNewVerdict := tracker.measureSiblings(); hasNewPeers || hasNewVerdict {
 			tracker.publishSites()
 		}
+		tracker.updateRemoteSites()
 	}
 }
 
@@ -100,4 +102,15 @@ func (t *siteTracker) publishSites() {
 	t.pool.SetSites(dataplane.SitesChanged{Site: t.config.Site, Peers: peers})
 	t.transport.SetSiblings(siblings)
 	t.fetcher.SetDistantValidators(distant)
+}
+
+// updateRemoteSites follows the suspect lists, which the data plane receives.
+func (t *siteTracker) updateRemoteSites() {
+	var sites []transport.Site
+	for _, group := range t.pool.ListSiteGroups() {
+		sites = append(sites, transport.Site(group))
+	}
+	if hadSites := t.hasRemoteSites.Swap(len(sites) > 0); hadSites || len(sites) > 0 {
+		t.transport.SetRemoteSites(sites)
+	}
 }

@@ -67,3 +67,30 @@ func TestValidatorsFindTheirSiteAndItsFaults(t *testing.T) {
 		requireSettlement()
 	})
 }
+
+// The siblings that withhold still send heartbeats, so nobody suspects them.
+func TestRoundsContinueWhileSiblingsWithholdConsensusMessages(t *testing.T) {
+	t.Parallel()
+	const siteSize, siteCount, roundCount, maxHeartbeatBytes = 3, 4, 12, 100
+	spec, sites := devnet.NewSpec(siteSize*siteCount), make(map[protocol.ValidatorID]string)
+	for index := range spec.Validators {
+		spec.Validators[index].Firm, sites[protocol.ValidatorID(index)] = protocol.FirmID(index/siteSize), "london"
+	}
+	nodetest.RunSites(t, spec, sites, func(t *testing.T, c *nodetest.Cluster) {
+		c.Links.SetConditions(transporttest.Conditions{Delay: 5 * time.Millisecond})
+		for name, withholdingCount := range map[string]int{"one member": 1, "every member": siteSize} {
+			c.Links.SetFilter(func(from, to int, data []byte) bool {
+				return from/siteSize != to/siteSize || from%siteSize >= withholdingCount || len(data) <= maxHeartbeatBytes
+			})
+			const passes = `dovetail_site_consensus_passes_total{result="sent"}`
+			passCount := c.ReadMetric(0, passes)
+			blockCount, gap := c.MeasureBlockGaps(1, roundCount*nodetest.RoundInterval)
+			if blockCount < roundCount-1 || gap > 2*nodetest.RoundInterval {
+				t.Errorf("while %s of each site withholds, %d blocks have a gap of %v, expected one in each round", name, blockCount, gap)
+			}
+			if c.ReadMetric(0, passes) < passCount+roundCount {
+				t.Errorf("while %s of each site withholds, validator 0 got too few envelopes", name)
+			}
+		}
+	})
+}

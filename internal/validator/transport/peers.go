@@ -28,6 +28,7 @@ type peer struct {
 	partialMessages            []*partialMessage
 	reassemblyBytes            int
 	path                       path
+	siteMembership
 
 	// pingedAt is when the latest probe sent a ping, and answeredAt when the peer last proved that it hears this validator.
 	pingedAt, answeredAt instant

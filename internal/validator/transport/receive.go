@@ -158,7 +158,12 @@ func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plainte
 			stats.StaleDrops++
 			continue
 		}
-		if received.isRateLimited() && !p.inboundBuckets[channel].tryTakeToken(inboundLimits[channel], now) {
+		// A sibling passes the Consensus messages of many origins, each of which has its own limit.
+		limitChannel := channel
+		if channel == Consensus && t.isSibling(p) {
+			limitChannel = Data
+		}
+		if received.isRateLimited() && !p.inboundBuckets[limitChannel].tryTakeToken(inboundLimits[limitChannel], now) {
 			stats.RateLimitDrops++
 			continue
 		}
@@ -169,11 +174,22 @@ func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plainte
 		}
 		stats.ReceivedMessages++
 		stats.ReceivedBytes += uint64(len(message))
-		if channel == Control {
-			t.receiveControl(p, message, now)
-		} else if handler := t.findHandler(p, channel); handler != nil {
-			state.deliveries = append(state.deliveries, delivery{handler, p.id, message})
-		}
+		t.receiveMessage(state, p, channel, message, now)
 	}
 	return true
+}
+
+func (t *Transport) receiveMessage(state *inbound, origin *peer, channel Channel, message []byte, now instant) {
+	if channel == Control {
+		t.receiveControl(origin, message, now)
+		return
+	}
+	if channel == Consensus {
+		if origin, message = t.unwrapConsensusMessage(origin, message, now); origin == nil {
+			return
+		}
+	}
+	if handler := t.findHandler(origin, channel); handler != nil {
+		state.deliveries = append(state.deliveries, delivery{handler, origin.id, message})
+	}
 }

@@ -20,6 +20,8 @@ const (
 	sessionIDBytes  = 3
 	dataHeaderBytes = sessionIDBytes + 4
 	tagBytes        = 16
+	// A seal is a data packet without frames, whose associated data is a message that travels beside it.
+	sealBytes = dataHeaderBytes + tagBytes
 
 	// rekeyPackets keeps the data under one key below the AES-GCM limit of TLS 1.3.
 	rekeyPackets = 1 << 27
@@ -75,25 +77,46 @@ type nonce [12]byte
 
 func (s *session) isExhausted() bool { return s.sendCounter == math.MaxUint32 }
 
-// sealPacket encrypts packet[dataHeaderBytes:] in place, fills the header and appends the tag.
-func (s *session) sealPacket(packet []byte, scratch *nonce) []byte {
-	copy(packet, s.remoteID[:])
-	binary.BigEndian.PutUint32(packet[sessionIDBytes:], s.sendCounter)
+// fillHeader writes the session ID and the next counter to header, and that counter to scratch.
+func (s *session) fillHeader(header []byte, scratch *nonce) {
+	copy(header, s.remoteID[:])
+	binary.BigEndian.PutUint32(header[sessionIDBytes:], s.sendCounter)
 	binary.BigEndian.PutUint32(scratch[8:], s.sendCounter)
 	s.sendCounter++
+}
+
+// sealPacket encrypts packet[dataHeaderBytes:] in place, fills the header and appends the tag.
+func (s *session) sealPacket(packet []byte, scratch *nonce) []byte {
 	header, plaintext := packet[:dataHeaderBytes], packet[dataHeaderBytes:]
+	s.fillHeader(header, scratch)
 	return packet[:dataHeaderBytes+len(s.sealer.Seal(plaintext[:0], scratch[:], plaintext, header))]
+}
+
+// appendSeal appends the seal of message to buffer. Every packet has frames, so no tag is valid as both.
+func (s *session) appendSeal(buffer, message []byte, scratch *nonce) []byte {
+	buffer = append(buffer, make([]byte, dataHeaderBytes)...)
+	s.fillHeader(buffer[len(buffer)-dataHeaderBytes:], scratch)
+	return s.sealer.Seal(buffer, scratch[:], nil, message)
 }
 
 // openPacket decrypts packet in place. It reports false for a forged or replayed packet.
 func (s *session) openPacket(packet Packet, scratch *nonce) ([]byte, bool) {
-	header, ciphertext := packet.Data[:dataHeaderBytes], packet.Data[dataHeaderBytes:]
-	counter := binary.BigEndian.Uint32(header[sessionIDBytes:])
+	return s.openCiphertext(packet.Data, packet.Data[:dataHeaderBytes], scratch)
+}
+
+// openSeal reports false for a forged or replayed seal of message.
+func (s *session) openSeal(seal, message []byte, scratch *nonce) bool {
+	_, isAuthentic := s.openCiphertext(seal, message, scratch)
+	return isAuthentic
+}
+
+func (s *session) openCiphertext(packet, associatedData []byte, scratch *nonce) ([]byte, bool) {
+	counter, ciphertext := binary.BigEndian.Uint32(packet[sessionIDBytes:]), packet[dataHeaderBytes:]
 	if !s.window.isNew(counter) {
 		return nil, false
 	}
 	binary.BigEndian.PutUint32(scratch[8:], counter)
-	plaintext, err := s.opener.Open(ciphertext[:0], scratch[:], ciphertext, header)
+	plaintext, err := s.opener.Open(ciphertext[:0], scratch[:], ciphertext, associatedData)
 	if err != nil {
 		return nil, false
 	}

@@ -59,6 +59,8 @@ type Stats struct {
 	SentPackets, SentBytes, ReceivedPackets, ReceivedBytes uint64
 	// RejectedPackets counts packets that were malformed, unauthenticated or replayed.
 	RejectedPackets uint64
+	// SentPasses and RefusedPasses count the copies that envelopes asked this validator to send to its siblings.
+	SentPasses, RefusedPasses uint64
 	// Handshakes counts derived sessions.
 	Handshakes uint64
 	// SendBytesPerSecond is the current limit of the sustained sending rate.

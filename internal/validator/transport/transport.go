@@ -22,7 +22,7 @@ import (
 // Channel is a class of messages with its own handler, queues and limits.
 type Channel uint8
 
-// Consensus has strict priority. Data and Fetch share the rest equally while both have a backlog.
+// Consensus has strict priority, and its messages must not start with envelopeMarker or passMarker. Data and Fetch share the rest equally while both have a backlog.
 const (
 	Consensus Channel = iota
 	Data
@@ -86,6 +86,7 @@ type Messenger interface {
 	Send(channel Channel, to protocol.ValidatorID, message []byte)
 	Multicast(channel Channel, to []protocol.ValidatorID, message []byte)
 	Broadcast(channel Channel, message []byte)
+	BroadcastThroughSites(message []byte, options SiteBroadcast)
 	ListPeers() []protocol.ValidatorID
 	IsReachable(id protocol.ValidatorID) bool
 	GetPeerStatus(id protocol.ValidatorID) PeerStatus
@@ -139,6 +140,7 @@ type Transport struct {
 	maintenance
 	unlisted        unlistedPeers
 	survey          survey
+	sites           siteTable
 	reassemblyBytes int
 	stats           Stats
 }

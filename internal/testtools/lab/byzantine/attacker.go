@@ -196,6 +196,13 @@ func (a *Attacker) Broadcast(channel transport.Channel, data []byte) {
 	}
 }
 
+// BroadcastThroughSites implements transport.Messenger.
+func (a *Attacker) BroadcastThroughSites(data []byte, options transport.SiteBroadcast) {
+	if !a.isIntercepting(transport.Consensus) || !a.intercept(a.ListPeers(), data) {
+		a.Messenger.BroadcastThroughSites(data, options)
+	}
+}
+
 func (a *Attacker) isIntercepting(channel transport.Channel) bool {
 	return channel == transport.Consensus && (len(*a.behaviors.Load()) > 0 || a.config.IsSecondTwin)
 }

@@ -65,3 +65,8 @@ func (r *voteRecorder) Broadcast(channel transport.Channel, data []byte) {
 	r.record(channel, data)
 	r.Messenger.Broadcast(channel, data)
 }
+
+func (r *voteRecorder) BroadcastThroughSites(data []byte, options transport.SiteBroadcast) {
+	r.record(transport.Consensus, data)
+	r.Messenger.BroadcastThroughSites(data, options)
+}

@@ -49,6 +49,12 @@ func (t *Tap) Broadcast(channel transport.Channel, message []byte) {
 	t.Messenger.Broadcast(channel, message)
 }
 
+// BroadcastThroughSites implements transport.Messenger.
+func (t *Tap) BroadcastThroughSites(message []byte, options transport.SiteBroadcast) {
+	t.inspectMessage(transport.Consensus, t.Self, message)
+	t.Messenger.BroadcastThroughSites(message, options)
+}
+
 // Multicast implements transport.Messenger. A broadcast in random order is a multicast to every peer.
 func (t *Tap) Multicast(channel transport.Channel, to []protocol.ValidatorID, message []byte) {
 	t.inspectMessage(channel, t.Self, message)

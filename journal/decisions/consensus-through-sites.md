@@ -1,0 +1,38 @@
+# Consensus broadcasts through sites
+
+## Problem
+
+Among 192 validators on 24 hosts, 1.39 bytes of shards entered a site for each payload byte: 1.18 of framing, times 1.10 of parity and 1.06 of hints. The rest was consensus, which every member got from outside.
+That is a fixed 1.5 to 1.9 MB/s, so the 2,000-validator runs showed 2.6 at 4,000 transfers/s. By the same counters, a validator's uplink has these packets each second at 20,000/s: 1,250 shards, 375 consensus broadcasts,
+110 stake votes and 270 others. A broadcast to 2,000 peers also occupies a test host's tunnel for about 60 ms, four times in a row on a round's path.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| The distributor names the origin, as it names a shard's relay | Consensus ignores a sender after three invalid messages. A faulty sibling could then silence any validator; or, if it were blamed itself, any validator could silence it |
+| The origin encrypts a packet for each member, and the distributor forwards those | Authentic, but it saves no bytes |
+| **One copy of the message, and a 25-byte seal for each member** | Chosen. A seal is AES-GCM under that member's session with no plaintext, and takes a counter of its replay window. Consensus sees the origin as the sender, and is unchanged |
+| Two distributors for each message | Not built. It would hide a dead one, and halve the gain |
+
+- Only a round's first attempt goes that way: period 0 up to committee step 1, without copies. Step 1 is included because it has twice the voters, in the rounds that make the p99.
+  With everything sent through sites, `TestRoundsContinueWhileSiblingsWithholdConsensusMessages` stops for 20 s.
+- A sibling that withholds only consensus messages is not identified. Its site then lacks its share of each first attempt.
+- The key of the distributor is the round, so a proposal does not overtake its priority more often. The timers read that as jitter.
+- A distributor sends a copy for each sibling at the highest priority. Without a budget, 40 faulty validators within their message limit could fill 1 Gbit/s.
+- No protocol version gates it: a validator that announces a site understands it.
+
+## Results
+
+24 validators in three sites on six cores, at 2,000 transfers/s with 250 ms rounds; three alternating runs of 20 s. One host has no tunnel, so it shows the cost and not the gain in time.
+
+| | Direct | Through sites |
+| --- | --- | --- |
+| Bytes into a site for each payload byte | 2.02, 1.98, 2.00 | 1.71, 1.73, 1.66 |
+| p50, ms | 566, 508, 530 | 504, 534, 543 |
+| p99, ms | 822, 808, 764 | 730, 840, 808 |
+| Rounds with split votes, of 80 | 12, 10, 15 | 13, 19, 18 |
+| Cores | 0.132, 0.137, 0.149 | 0.140, 0.146, 0.142 |
+| 32 validators, of which a quarter of stake is killed: p99 during the fault; longest interval. One run | 1,178; 449 | 1,174; 579 |
+
+Neither simulator models it.
