@@ -22,3 +22,7 @@ One run of each variant, in this order, on the same hosts. Three or four of the 
 
 The rows differ by less than the hosts' load varied, so my guess that pinning would free the idle third is not confirmed. The option to pin (commit a1e6ef5c) is removed.
 The lab now gives a validator with one core two threads, as Go does in a container of that size. In the two rows with a p99 of 7 and 11 s, rounds kept their pace and only the largest firm waited, at its gateway.
+
+## The second question
+
+2. **What did the first changes gain on these hosts, and where does the kernel's time go?** Writes to the page cache cost 13 times what they do locally. Runs of 8 s at 8,000/s and 22 s at 20,000/s, alternating with 1e819df6, and one system-wide profile.
