@@ -26,3 +26,14 @@ The lab now gives a validator with one core two threads, as Go does in a contain
 ## The second question
 
 2. **What did the first changes gain on these hosts, and where does the kernel's time go?** Writes to the page cache cost 13 times what they do locally. Runs of 8 s at 8,000/s and 22 s at 20,000/s, alternating with 1e819df6, and one system-wide profile.
+
+One run each, in the order of the rows after the first, which was third. All validators had two threads.
+
+| Commit | p99 at 8,000/s | At 20,000/s: completed; typical; p99; interval | CPU time for each transfer; in the kernel |
+| --- | --- | --- | --- |
+| 1e819df6 | 0.85 s | 17,900/s; 1.89 s; 6.7 s; 309 ms | 32.2 µs; 16.5% of a core |
+| 31f25077 | 0.84 s | 19,600/s; 0.80 s; 3.6 s; 250 ms | 25.6 µs; 12.5% |
+| The same, and the client has all of its firm's validators | 0.90 s | 19,600/s; 0.75 s; 2.1 s; 252 ms | 26.9 µs; 12.4% |
+| 31f25077 with a timer slack of 2 ms instead of 0.5 | 0.90 s | 19,600/s; 0.68 s; 1.4 s; 251 ms | 24.8 µs; 10.8% |
+
+A completed rate of 19,600/s is the whole load, less what was in flight at the end. The tail is in the seconds after the step, and at gateways on hosts with 30 to 50% steal time.

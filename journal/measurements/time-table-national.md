@@ -99,3 +99,10 @@ Three alternating runs of each commit.
 | `instant-failure-32`, only the kill: p99 during it | 1,167, 1,139, 1,996 | 1,223, 1,947, 1,363 |
 
 The causes found in these runs, and the fixes that followed, are in [heavy-loss.md](../decisions/heavy-loss.md) and [repairs-in-a-backlog.md](../decisions/repairs-in-a-backlog.md). Those fixes have not run on many hosts.
+
+## The questions after 24 hosts carried the load
+
+4. **Do 2,000 validators now carry 20,000/s, and what costs more among them than [among 192](site-hosts.md)?**
+5. **Does a consensus broadcast through one member of each site shorten rounds?** It saves packets only where a broadcast has thousands of peers.
+
+`national-2000`, cut to 20 s, with and without that change, and `instant-wan-2000`, cut to 15 s, on 240 hosts and a collector.
