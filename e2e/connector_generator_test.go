@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -77,6 +78,10 @@ func (c *loadConnection) postRequest(path, body string, onResult func([]byte, er
 		{"content-length", strconv.Itoa(len(body))}, {"accept-encoding", "gzip"}, {"user-agent", "Go-http-client/2.0"},
 	} {
 		_ = c.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	if *exportsSpans {
+		traceID := client.NewTransferID()
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: "traceparent", Value: fmt.Sprintf("00-%x-00f067aa0ba902b7-01", traceID[:])})
 	}
 	// After a failed write, readFrames fails too and ends the stream.
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})

@@ -29,6 +29,7 @@ var (
 	connectorConnections = flag.Int("connector-connections", 256, "the HTTP/2 connections of BenchmarkConnector")
 	connectorPercent     = flag.Int("connector-percent", 100, "scales each rate of BenchmarkConnector")
 	connectorDuration    = flag.Duration("connector-duration", 20*time.Second, "the duration of each load of BenchmarkConnector")
+	exportsSpans         = flag.Bool("connector-spans", false, "the connector of BenchmarkConnector exports spans, and each request has a sampled traceparent")
 	usesHSM              = flag.Bool("connector-hsm", false, "the connector of BenchmarkConnector signs with a key in SoftHSM")
 	hsmOutage            = flag.Duration("connector-hsm-outage", 0, "with -connector-hsm, removes the token for this time, 5 s after the connector's start")
 )
@@ -79,6 +80,9 @@ func startMeasuredConnector(b *testing.B) (*network, *cluster.Process) {
 	if *usesHSM {
 		store = n.createToken()
 		original.Command = append(original.Command, "--key", n.addTokenKey(store, protocol.RolePayment))
+	}
+	if *exportsSpans {
+		original.Command = append(original.Command, "--otlp-endpoint", startSpanReceiver(b).url)
 	}
 	process := n.startProcess("connector", append([]string{"taskset", "--cpu-list", *connectorCores}, original.Command...)...)
 	waitUntil(b, func() error {

@@ -55,6 +55,7 @@ Every caller needs a bearer token of --token-file. Without --key, the connector 
 	flags.StringVar(&options.config.AuditDirectory, "audit-dir", "", "`directory` of this connector's audit log, which a token's daily_limit requires (default: the log goes to standard error)")
 	flags.UintVar(&options.config.ConnectorCount, "connector-count", 0, "`number` of the firm's connectors, standbys included, which a token's daily_limit requires; each gets an equal share of it")
 	flags.StringArrayVar(&options.config.LowBalances, "low-balance", nil, "`ACCOUNT=CURRENCY:AMOUNT`, such as F3-1=USD:1000.50: export this account's balance and alert threshold as metrics; repeatable")
+	flags.StringVar(&options.config.OTLPEndpoint, "otlp-endpoint", "", "`URL` of an OpenTelemetry collector (OTLP over HTTP) for the spans of sampled requests (default: no spans)")
 	flags.StringVar(&options.listen.Address, "listen", "127.0.0.1:7500", "`host:port`; any but loopback requires --tls-certificate")
 	flags.StringVar(&options.listen.TLSCertificateFile, "tls-certificate", "", "PEM `file` with the listener's certificate chain")
 	flags.StringVar(&options.listen.TLSKeyFile, "tls-key", "", "PEM `file` with the key of --tls-certificate")

@@ -22,6 +22,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/queues"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/telemetry"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 )
 
@@ -52,7 +53,8 @@ type call struct {
 	queueTerms queues.Terms
 	memory     memory.Allocation
 	// baseBytes is the part of memory that the request takes without its body.
-	baseBytes int
+	baseBytes   int
+	measurement telemetry.Request
 }
 
 // deadlineWriter keeps a caller that stops reading from holding a large response's memory for ever.
@@ -153,6 +155,7 @@ func (c *call) startResponse(status int, mediaType string) {
 		header.Set("Retry-After", "1")
 	}
 	c.writer.WriteHeader(status)
+	c.measurement.RecordResponse(status)
 }
 
 // writeBody ignores a failure, which means that the caller is gone.

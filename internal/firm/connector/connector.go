@@ -33,6 +33,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/sharedfeed"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/telemetry"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
 	"github.com/dovetail-clearing/dovetail/internal/logqueue"
@@ -73,6 +74,8 @@ type Config struct {
 	ConnectorCount uint
 	// LowBalances has the accounts whose balances are metrics, each in the form F3-1=USD:1000.50 with its alert threshold.
 	LowBalances []string
+	// OTLPEndpoint, unless empty, is the URL of the OpenTelemetry collector that gets the spans of sampled requests.
+	OTLPEndpoint string
 	// LogOutput gets the log as text. It is optional.
 	LogOutput *logqueue.Writer
 }
@@ -93,6 +96,7 @@ type Connector struct {
 	monitor  *monitor
 	logger   *slog.Logger
 
+	telemetry *telemetry.Telemetry
 	fileTasks []*fileTask
 
 	tokens atomic.Pointer[tokens.Table]
@@ -121,6 +125,14 @@ func New(config Config) (_ *Connector, err error) {
 	if c.budget.MaxConnections, err = memory.ComputeMaxConnections(len(config.Client.URLs) + len(config.Client.FallbackURLs)); err != nil {
 		return nil, err
 	}
+	if c.telemetry, err = telemetry.New(config.OTLPEndpoint, c.metrics, c.logger); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			c.telemetry.Close()
+		}
+	}()
 	if c.ledger, err = client.New(config.Client); err != nil {
 		return nil, err
 	}
@@ -171,6 +183,7 @@ func (c *Connector) close() error {
 	c.ledger.Close()
 	c.monitor.close()
 	c.keyring.Close()
+	defer c.telemetry.Close()
 	return c.auditLog.Close()
 }
 

@@ -175,13 +175,16 @@ func (c *Connector) postGroup(call *call) error {
 		legs[index] = &payment{done: make(chan struct{})}
 	}
 	c.payer.openGroupCount.Add(1)
+	measurement, submitOffset := call.measurement, call.measurement.ReadOffset()
 	go func() {
 		defer c.payer.openGroupCount.Add(-1)
 		defer allocation.Release()
 		outcomes := c.sendGroup(admitted)
 		c.finishGroup(admitted, outcomes)
+		measurement.RecordLastOutcome(admitted.Legs[0].ID, outcomes[0].Status, len(legs), submitOffset)
 		// In reverse, so that a caller who has the first leg's outcome has all.
 		for index, result := range slices.Backward(outcomes) {
+			measurement.RecordOutcome(result.Status)
 			legs[index].outcome = result
 			close(legs[index].done)
 		}

@@ -49,7 +49,7 @@ type instruction struct {
 func (c *Connector) startInstructions(call *call, instructions []*instruction) ([]*payment, error) {
 	var admitted *admission
 	err := c.admitInstructions(call, instructions, func(caller *tokens.Token, instructions []*instruction) (err error) {
-		admitted, err = c.payer.startPayments(caller, instructions)
+		admitted, err = c.payer.startPayments(caller, instructions, call.measurement)
 		return err
 	})
 	if err != nil {

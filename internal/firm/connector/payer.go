@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/telemetry"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -34,6 +35,8 @@ type payment struct {
 	// isDeadlineDistant is set if deadline followed the expiry of a transaction at the admission.
 	isDeadlineDistant bool
 	admission         *admission
+	// submitOffset is for telemetry.Request.RecordLastOutcome.
+	submitOffset time.Duration
 	// done is closed once outcome is set.
 	done    chan struct{}
 	outcome finality.Outcome
@@ -44,7 +47,8 @@ type payment struct {
 
 // admission is what the payments that one request started have in common.
 type admission struct {
-	tokenName string
+	tokenName   string
+	measurement telemetry.Request
 	// payments has the request's payments in its order, with the open ones of earlier requests that it repeats, and
 	// those that are pending without an attempt.
 	payments []*payment
@@ -169,8 +173,8 @@ func (p *payer) chargeInstructions(caller *tokens.Token, instructions []*instruc
 
 // startPayments gives each instruction a payment, or none. Their IDs differ. The payments outlive the request.
 // An admission with markerIDs needs commitResubmissions.
-func (p *payer) startPayments(caller *tokens.Token, instructions []*instruction) (_ *admission, err error) {
-	admitted := &admission{tokenName: caller.Name, memory: memory.Allocation{Budget: p.budget, Percent: memory.PaymentPercent}}
+func (p *payer) startPayments(caller *tokens.Token, instructions []*instruction, measurement telemetry.Request) (_ *admission, err error) {
+	admitted := &admission{tokenName: caller.Name, measurement: measurement, memory: memory.Allocation{Budget: p.budget, Percent: memory.PaymentPercent}}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var added []*instruction
@@ -241,6 +245,7 @@ func (p *payer) addOpenDebit(account protocol.AccountID, amount protocol.Amount)
 func (p *payer) finishPayment(finished *payment, result finality.Outcome) {
 	admitted, transfer := finished.admission, &finished.transfer
 	p.outcomes.WithLabelValues(string(result.Status)).Inc()
+	admitted.measurement.RecordOutcome(result.Status)
 	auditKey := getAuditKey(admitted.tokenName, transfer.ID, finished.fingerprint)
 	// A released attempt only repeats one that has its own records.
 	if isReleased := p.auditLog.Finish(auditKey, result.ConvertToAudit()); result.Status.HasEnding() && !isReleased {
@@ -253,6 +258,7 @@ func (p *payer) finishPayment(finished *payment, result finality.Outcome) {
 	p.mutex.Unlock()
 	if admitted.openCount.Add(-1) == 0 {
 		admitted.memory.Release()
+		admitted.measurement.RecordLastOutcome(transfer.ID, result.Status, len(admitted.payments), finished.submitOffset)
 	}
 	finished.wakeWaiters()
 }

@@ -183,7 +183,7 @@ func (p *payer) followPayments(payments []*payment, send sendFunc) {
 	defer cancel()
 	transfers := make([]protocol.Transfer, len(payments))
 	for index, sent := range payments {
-		transfers[index] = sent.transfer
+		transfers[index], sent.submitOffset = sent.transfer, sent.admission.measurement.ReadOffset()
 	}
 	group := p.outcomeQueue.newGroup()
 	defer group.waitForTasks()

@@ -106,6 +106,7 @@ func (c *Connector) admitCall(call *call, route *route) (err error) {
 		return newAuthenticationProblem()
 	}
 	memory.MarkAuthenticated(call.request.Context())
+	call.measurement = c.telemetry.StartRequest(call.request, route.pattern)
 	// The metrics raise the alert about the file.
 	if route.rights != tokens.RightMetrics && c.isTokenFileUnreadable() {
 		return newTokenFileProblem()

@@ -77,7 +77,7 @@ func (c *Connector) respondAfterOutcome(call *call, awaited *payment, wait time.
 // detach returns a call that has the writer, and the part of the memory that the response needs.
 func (c *call) detach() *call {
 	_ = c.memory.Resize(min(c.memory.ByteCount, 2*memory.OutcomeBytes))
-	detached := &call{writer: c.writer, memory: c.memory}
+	detached := &call{writer: c.writer, memory: c.memory, measurement: c.measurement}
 	c.memory.ByteCount = 0
 	return detached
 }
