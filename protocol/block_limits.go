@@ -31,7 +31,7 @@ func (l *BlockLimits) Code(c *codec.Coder) {
 // bytes of memory in an execution and as few as 45 in a batch, so Bytes alone would let one proposal take gigabytes.
 // No block of version 1 can reach the limit.
 func (l BlockLimits) GetMaxEntries(rules *Rules) int {
-	entryCount := max(int(l.Bytes)/(int(rules.DefaultBlockLimits.Bytes)/rules.BaseEntryLimit), rules.BaseEntryLimit)
+	entryCount := max(int(int64(l.Bytes)*int64(rules.BaseEntryLimit)/int64(rules.DefaultBlockLimits.Bytes)), rules.BaseEntryLimit)
 	if rules.AllowsReservations {
 		return entryCount - MaxLedgerEntries
 	}
@@ -47,15 +47,4 @@ func (l *BlockLimits) Validate() error {
 		return fmt.Errorf("batch_count is %d, expected %d to %d", l.BatchCount, LowestBlockBatchCount, HighestBlockBatchCount)
 	}
 	return nil
-}
-
-// AdaptToInterval returns r with the DefaultBlockLimits and BaseEntryLimit of rounds of intervalMillis. Short rounds need less of a
-// block for the same rate, and a validator holds more of their blocks at once. Their limits fit one of 4 GiB, and carry 262,000 transfers/s at 250 ms.
-func (r *Rules) AdaptToInterval(intervalMillis uint32) *Rules {
-	if !r.ShrinksShortRounds || intervalMillis >= 1000 {
-		return r
-	}
-	adapted := *r
-	adapted.DefaultBlockLimits.Bytes, adapted.BaseEntryLimit = 40<<20, 80<<10
-	return &adapted
 }

@@ -95,6 +95,8 @@ type GenesisState struct {
 	// ProtocolVersion is the version of height 1. Version 1 is omitted from both encodings. It is here, and not
 	// in Genesis, so that a client derives the genesis hash from the public file in one way for all versions.
 	ProtocolVersion Version `json:"protocol_version,omitzero"`
+	// BlockLimits, unless nil, replace the default ones from height 1. They need a ProtocolVersion with Rules.AllowsGenesisBlockLimits.
+	BlockLimits *BlockLimits `json:"block_limits,omitempty"`
 }
 
 // Code implements codec.Message.
@@ -112,6 +114,12 @@ func (s *GenesisState) Code(c *codec.Coder) {
 	}
 	if s.ProtocolVersion.Code(c); s.ProtocolVersion == Version1 {
 		c.Fail(errors.New("protocol version 1 is encoded, expected it to be omitted"))
+	}
+	if c.IsDecoding() && c.Remaining() > 0 {
+		s.BlockLimits = new(BlockLimits)
+	}
+	if s.BlockLimits != nil {
+		s.BlockLimits.Code(c)
 	}
 }
 

@@ -12,8 +12,8 @@ type Rules struct {
 	DefaultBlockLimits BlockLimits
 	// BaseEntryLimit bounds a block's entries if BlockLimits.Bytes is at most its default. Above that, the limit grows in proportion.
 	BaseEntryLimit int
-	// ShrinksShortRounds lowers both at intervals under a second; see AdaptToInterval.
-	ShrinksShortRounds bool
+	// AllowsGenesisBlockLimits lets a network that starts with this version have GenesisState.BlockLimits.
+	AllowsGenesisBlockLimits bool
 	// RequiresKeyProofs rejects add_key and rotate_validator_keys, which can register a key of another firm.
 	RequiresKeyProofs bool
 	// In one block, a firm's operations may use FirmWork units, and its stake's share of SharedWork.
@@ -47,6 +47,9 @@ type Rules struct {
 	CommitsHistory bool
 	// DefaultAllowance bounds a firm's transfers until governance sets another, and OperationAllowance its operations.
 	DefaultAllowance, OperationAllowance Allowance
+	// MinAllowanceMargin bounds from below the entries between two stages that enforce an allowance, which otherwise are those of
+	// a full block. Several small blocks can be in flight at once.
+	MinAllowanceMargin int
 	// StoresRefillAtChange makes a firm's new allowance apply from its block, instead of from the firm's last charge.
 	StoresRefillAtChange bool
 	// CommitsStateTable makes the state hash and checkpoints cover the rows of the state table. Without it they cover only its
@@ -133,8 +136,9 @@ var rulesByVersion = []Rules{
 	},
 	{
 		LastActionType:                ActionRemoveSupervisor,
-		DefaultBlockLimits:            BlockLimits{Bytes: 160 << 20, BatchCount: HighestBlockBatchCount},
-		BaseEntryLimit:                1 << 19, // 2 s of 250,000 transfers/s
+		DefaultBlockLimits:            BlockLimits{Bytes: 40 << 20, BatchCount: HighestBlockBatchCount},
+		BaseEntryLimit:                96 << 10, // 2 s of 40,000 transfers/s, and MaxLedgerEntries
+		MinAllowanceMargin:            1<<19 - MaxLedgerEntries,
 		ConsensusMessageFormat:        2,
 		RequiresKeyProofs:             true,
 		FirmWork:                      64,
@@ -154,7 +158,7 @@ var rulesByVersion = []Rules{
 		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
 		StoresRefillAtChange:          true,
 		PreparesEarly:                 true,
-		ShrinksShortRounds:            true,
+		AllowsGenesisBlockLimits:      true,
 		CommitsRoundInterval:          true,
 		HalvesFirstCommittee:          true,
 		CommitsStateTable:             true,

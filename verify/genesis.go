@@ -52,6 +52,13 @@ func checkGenesisState(genesis *protocol.Genesis) error {
 	if err := state.ProtocolVersion.CheckSupported(); err != nil {
 		return ErrUnsupportedVersion.wrap("state: %w", err)
 	}
+	if limits := state.BlockLimits; limits != nil {
+		if !state.ProtocolVersion.Rules().AllowsGenesisBlockLimits {
+			return ErrInvalidGenesis.wrap("state has block_limits, which protocol version %s lacks", state.ProtocolVersion)
+		} else if err := limits.Validate(); err != nil {
+			return ErrInvalidGenesis.wrap("state.block_limits: %w", err)
+		}
+	}
 	// Decoding applies every length limit.
 	if err := codec.Decode(codec.Encode(state), new(protocol.GenesisState)); err != nil {
 		return ErrInvalidGenesis.wrap("state: %w", err)

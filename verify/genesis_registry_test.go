@@ -21,8 +21,12 @@ func generateSmallGenesis(t *testing.T) *protocol.Genesis {
 
 func TestGenesisHasTheAddressAndNameRulesOfGovernance(t *testing.T) {
 	for name, edit := range map[string]func(*protocol.GenesisState){
-		"no port":       func(state *protocol.GenesisState) { state.Registrations[3].Address = "validator.example" },
-		"multicast":     func(state *protocol.GenesisState) { state.Registrations[0].Address = "239.1.1.1:7000" },
+		"no port":      func(state *protocol.GenesisState) { state.Registrations[3].Address = "validator.example" },
+		"multicast":    func(state *protocol.GenesisState) { state.Registrations[0].Address = "239.1.1.1:7000" },
+		"empty blocks": func(state *protocol.GenesisState) { state.BlockLimits = new(protocol.BlockLimits) },
+		"block limits in version 4": func(state *protocol.GenesisState) {
+			state.ProtocolVersion, state.BlockLimits = protocol.Version4, &protocol.Version4.Rules().DefaultBlockLimits
+		},
 		"empty name":    func(state *protocol.GenesisState) { state.Firms[1].Name = "" },
 		"repeated name": func(state *protocol.GenesisState) { state.Firms[2].Name = state.Firms[0].Name },
 	} {

@@ -1,4 +1,4 @@
-# The memory bounds add up to more than 4 GiB (met in short rounds, open in long ones)
+# The memory bounds add up to more than 4 GiB (fixed in protocol version 5)
 
 - **Found by** a model's reading. It is a sum of bounds, and was not shown on real processes.
 - **Cause.** Each bound was compared with the documented 4 GiB by itself, and an execution's was underestimated. One of 1,048,000 transfers of 200 bytes measured 940 MiB:
@@ -69,5 +69,12 @@ not collect continuously. In a smaller cgroup the API's pools shrink to as littl
 
 All of this is a sum of estimates. No process was driven to these bounds, and none ran in a limited cgroup.
 
-**Tests.** `TestExecutionsAtTheBlockLimitFitTheDocumentedMemory`, `TestEntryLimitIsHalvedFromTheFirstHeightOfVersion4`, `TestRequireRejectsAManifestAboveTheEntryLimit` and `TestSendersShareTheEntryLimitOfABlock`.
-`TestExecutionsOfLongRoundsFitTheDocumentedMemory` is expected to fail.
+## One limit at every interval
+
+The goal is 20,000 transfers/s with peaks of 40,000, so no default needs half a million entries. Version 5 now has 40 MiB and 98,304 entries at every interval, and `AdaptToInterval` is gone with its step at 1 s.
+The test's sum is 657 MiB of executions, 654 uncertified, 219 retained, 477 of caches and 1,536 of API pools: a heap of 3,897 MiB with the headroom. With 48 MiB it exceeds 4 GiB by calculation. Counting a reservation twice was not needed, and would have halved the rate of instant payments.
+
+**Cost.** A default block of 2 s carries 40,960 transfers/s, or 40,000 of 524 bytes, so a backlog at that rate does not clear. Allowances keep their margin of 507,904 entries.
+A network that needs more sets `block_limits` in its genesis state or by governance, as the capacity scenarios now do with `block_mib`. Their bound is then about 12 GiB at 216 MiB, by the same sum.
+
+**Tests.** `TestExecutionsAtTheBlockLimitFitTheDocumentedMemory`, which now runs at 2 s rounds, `TestBlockLimitsShrinkWithVersion5UntilGovernanceRaisesThem`, `TestRequireRejectsAManifestAboveTheEntryLimit` and `TestSendersShareTheEntryLimitOfABlock`.

@@ -28,7 +28,8 @@ type ValidatorSpec struct {
 
 // Spec describes a development network.
 type Spec struct {
-	ProtocolVersion protocol.Version // of height 1
+	ProtocolVersion protocol.Version      // of height 1
+	BlockLimits     *protocol.BlockLimits // of height 1, or nil for the default
 	// Seed makes every key reproducible, and therefore public. With 0, the keys are random.
 	Seed       uint64
 	Parameters protocol.Parameters
@@ -62,7 +63,7 @@ func Generate(spec Spec) (*Network, error) {
 	if binary.BigEndian.PutUint64(seed[:], spec.Seed); spec.Seed == 0 {
 		cryptorand.Read(seed[:])
 	}
-	state := &protocol.GenesisState{Salt: deriveSeed(seed, "salt", 0), Accounts: slices.Clone(spec.Accounts), ProtocolVersion: spec.ProtocolVersion}
+	state := &protocol.GenesisState{Salt: deriveSeed(seed, "salt", 0), Accounts: slices.Clone(spec.Accounts), ProtocolVersion: spec.ProtocolVersion, BlockLimits: spec.BlockLimits}
 	genesis := &protocol.Genesis{FormatVersion: protocol.FormatVersion, Parameters: spec.Parameters, State: state}
 	network := &Network{Genesis: genesis}
 	if err := errors.Join(network.generateValidators(&spec, seed), network.generateFirms(&spec, seed)); err != nil {

@@ -125,8 +125,7 @@ func (s *Server) getRegistry(c *call) error {
 	}
 	head := s.ledger.Head()
 	source := head.Registry
-	limits, _ := source.ComputeBlockLimits(&s.genesis.Parameters, s.genesis.Parameters.GetEpoch(head.Header.Height+1))
-	futureLimits, _ := source.ComputeBlockLimits(&s.genesis.Parameters, math.MaxUint64)
+	limits, futureLimits := source.GetBlockLimits(s.genesis.Parameters.GetEpoch(head.Header.Height+1)), source.GetBlockLimits(math.MaxUint64)
 	registry := wire.Registry{
 		Height: head.Header.Height, GovernanceSequence: source.GovernanceSequence,
 		NextFirm: protocol.FirmID(len(source.Firms)), NextValidator: protocol.ValidatorID(len(source.Validators)),

@@ -76,16 +76,16 @@ func TestBlockLimitsChangeFromSecondNextEpoch(t *testing.T) {
 	}
 }
 
-func TestDefaultBlockLimitsFollowTheRoundInterval(t *testing.T) {
-	f := newFixture(t, smallLimits)
+func TestBlockLimitsShrinkWithVersion5UntilGovernanceRaisesThem(t *testing.T) {
+	f := newFixtureOfVersion(t, protocol.Version4, smallLimits)
 	for _, step := range []struct {
-		action                          protocol.Action
+		buildProposal                   func() *protocol.Transaction
 		expectedMiB, expectedEntryCount int
 	}{
-		{ledgertest.BuildIntervalChange(999), 40, 65_536}, {ledgertest.BuildIntervalChange(1000), 160, 507_904},
-		{ledgertest.BuildIntervalChange(250), 40, 65_536}, {ledgertest.BuildLimitChange(80<<20, 100), 80, 147_456},
+		{func() *protocol.Transaction { return f.BuildDescribedProposal(f.DescribeUpgrade(protocol.Version5), 5) }, 40, 81_920},
+		{func() *protocol.Transaction { return f.BuildGovernance(ledgertest.BuildLimitChange(80<<20, 100)) }, 80, 180_224},
 	} {
-		f.RequireResult(protocol.ResultSettled, f.BuildGovernance(step.action))
+		f.RequireResult(protocol.ResultSettled, step.buildProposal())
 		parameters := &f.genesis.Parameters
 		height := parameters.GetFirstHeight(parameters.GetEpoch(f.Head().Header.Height) + protocol.ChangeDelayEpochs)
 		f.CommitUntil(height - 3)

@@ -53,14 +53,12 @@ func (l *Ledger) GetAllowances() *Allowances {
 
 // GetBlockLimits returns the limits of the block at height, which is above the head by at most an epoch.
 func (l *Ledger) GetBlockLimits(height uint64) protocol.BlockLimits {
-	limits, _ := l.Head().Registry.ComputeBlockLimits(&l.genesis.Parameters, l.genesis.Parameters.GetEpoch(height))
-	return limits
+	return l.Head().Registry.GetBlockLimits(l.genesis.Parameters.GetEpoch(height))
 }
 
 // GetMaxEntries returns the entry limit of the block at height, which is above the head by at most an epoch.
 func (l *Ledger) GetMaxEntries(height uint64) int {
-	_, maxEntries := l.Head().Registry.ComputeBlockLimits(&l.genesis.Parameters, l.genesis.Parameters.GetEpoch(height))
-	return maxEntries
+	return l.Head().Registry.GetMaxEntries(l.genesis.Parameters.GetEpoch(height))
 }
 
 // getChildLimits returns the limits of a child of parent, or of the head if parent is nil.
@@ -70,7 +68,8 @@ func (l *Ledger) getChildLimits(parent *Execution) (limits protocol.BlockLimits,
 	if parent != nil {
 		parentRegistry, parentHeight = parent.Registry, parent.Height
 	}
-	return parentRegistry.ComputeBlockLimits(&l.genesis.Parameters, l.genesis.Parameters.GetEpoch(parentHeight+1))
+	epoch := l.genesis.Parameters.GetEpoch(parentHeight + 1)
+	return parentRegistry.GetBlockLimits(epoch), parentRegistry.GetMaxEntries(epoch)
 }
 
 // GetAgentTotal returns how much of its daily limit the settlement agent of currency has used for kind, on the head's UTC day.

@@ -31,7 +31,7 @@ const (
 	documentedMemoryBytes = 4 << 30
 	// nonRuntimeBytes are for the program's code, the C heap and the kernel's buffers.
 	nonRuntimeBytes = 128 << 20
-	// ledgerMemoryBytes bounds the live heap outside the API under the default block limits of short rounds, whatever faulty members do.
+	// ledgerMemoryBytes bounds the live heap outside the API under the default block limits of protocol version 5, whatever faulty members do.
 	ledgerMemoryBytes = 2048 << 20
 	minAPIBytes       = 384 << 20
 )

@@ -33,7 +33,7 @@ func estimateEntryBytes(t *testing.T, n *node, network *devnet.Network) (plainBy
 }
 
 // computeLedgerBound sums the bounds on the live heap outside the API.
-func computeLedgerBound(t *testing.T, intervalMillis uint32) (liveBytes int) {
+func computeLedgerBound(t *testing.T) (liveBytes int) {
 	const (
 		// cacheBytes is the sum in docs/storage.md: filters, balances, position tables, the state table, account amounts and archived data.
 		cacheBytes = (209 + 16 + 24 + 56 + 140 + 32) << 20
@@ -44,7 +44,7 @@ func computeLedgerBound(t *testing.T, intervalMillis uint32) (liveBytes int) {
 	)
 	inspectNode(t, Options{}, func(n *node, network *devnet.Network) {
 		plainBytes, entryBytes := estimateEntryBytes(t, n, network)
-		limits, maxEntries := n.ledger.Head().Registry.ComputeBlockLimits(&protocol.Parameters{RoundIntervalMillis: intervalMillis}, 1)
+		limits, maxEntries := n.ledger.GetBlockLimits(1), n.ledger.GetMaxEntries(1)
 		blockBytes, entryCount := int(limits.Bytes), maxEntries+protocol.MaxLedgerEntries
 		// The batches of the own proposal are among the uncertified ones.
 		executionBytes := (maxRunningExecutions+minKeptExecutions)*(blockBytes+entryCount*entryBytes) + entryCount*(entryBytes-decodedBytes)
@@ -68,15 +68,11 @@ func checkHeapBound(budget memoryBudget, ledgerBytes int) (violation error) {
 }
 
 func TestExecutionsAtTheBlockLimitFitTheDocumentedMemory(t *testing.T) {
-	ledgerBytes := computeLedgerBound(t, 250)
+	ledgerBytes := computeLedgerBound(t)
 	for _, cgroupBytes := range []int64{math.MaxInt64, 4 << 30, 3 << 30} {
 		require.NoError(t, checkHeapBound(memoryBudget{cgroupBytes: cgroupBytes}, ledgerBytes))
 	}
 	if actual := (memoryBudget{cgroupBytes: 4 << 30}).getAPIBytes(); actual != api.MaxMemoryBytes {
 		t.Errorf("the API has %d MiB of 4 GiB, expected %d", actual>>20, api.MaxMemoryBytes>>20)
 	}
-}
-
-func TestExecutionsOfLongRoundsFitTheDocumentedMemory(t *testing.T) {
-	require.ExpectFailure(t, "faulty-members-exceed-memory", checkHeapBound(memoryBudget{cgroupBytes: math.MaxInt64}, computeLedgerBound(t, 2000)))
 }

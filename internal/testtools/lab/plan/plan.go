@@ -65,6 +65,9 @@ func New(s *scenario.Scenario, topology Topology) (*Plan, error) {
 	if s.Upgrade != nil {
 		spec.ProtocolVersion = s.Upgrade.GetFirstVersion()
 	}
+	if s.Validators.BlockMiB > 0 {
+		spec.BlockLimits = &protocol.BlockLimits{Bytes: uint32(s.Validators.BlockMiB) << 20, BatchCount: protocol.HighestBlockBatchCount}
+	}
 	spec.Parameters.EpochRounds, spec.Parameters.RoundIntervalMillis = uint32(s.Validators.EpochRounds), uint32(s.Validators.RoundInterval)
 	for index, validator := range p.Layout.Validators {
 		address := p.FormatAddress(p.Hosts[p.GetHostIndex(index)], index)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 )
 
 func TestFirmWithASharedLinkIsOnOneHost(t *testing.T) {
@@ -22,6 +23,16 @@ func TestFirmWithASharedLinkIsOnOneHost(t *testing.T) {
 	}
 	if _, err := New(s, Topology{Hosts: slices.Repeat([]string{"alpha"}, 7), BasePort: 10000}); err == nil || !strings.Contains(err.Error(), "firm_bandwidth_mbit_s") {
 		t.Errorf("error is %v with more hosts than firms, expected one that names firm_bandwidth_mbit_s", err)
+	}
+}
+
+func TestBlocksOfTheCapacityScenariosHoldARoundOfTheirLoad(t *testing.T) {
+	for name, load := range map[string]struct{ rate, transferBytes int }{"capacity-4": {100_000, 600}, "capacity-4-files": {250_000, 250}} {
+		s := require.Value(scenario.Read("../../../../scenarios/" + name + ".json"))
+		initial := require.Value(registry.NewFromGenesis(require.Value(New(s, Topology{Hosts: []string{"alpha"}, BasePort: 10000})).Genesis))
+		if limits := initial.GetBlockLimits(0); 2*load.rate*load.transferBytes > int(limits.Bytes) || 2*load.rate > initial.GetMaxEntries(0) {
+			t.Errorf("a round of %s exceeds the block limits %+v", name, limits)
+		}
 	}
 }
 

@@ -67,9 +67,11 @@ type Validators struct {
 	Allocation     string  `json:"allocation"`
 	NodeStakeSigma float64 `json:"node_stake_sigma"`
 	EpochRounds    int     `json:"epoch_rounds"`
-	RoundInterval  Millis  `json:"round_interval_ms"`
-	SitesPerFirm   int     `json:"sites_per_firm,omitzero"` // 0 is no sites
-	CPUCores       int     `json:"cpu_cores,omitzero"`      // 0 is no limit
+	// BlockMiB, unless 0, replaces the default limit on the bytes of a block.
+	BlockMiB      int    `json:"block_mib,omitzero"`
+	RoundInterval Millis `json:"round_interval_ms"`
+	SitesPerFirm  int    `json:"sites_per_firm,omitzero"` // 0 is no sites
+	CPUCores      int    `json:"cpu_cores,omitzero"`      // 0 is no limit
 	// ArchiveLocalBlocks, unless 0, gives the validators of a firm on one host a shared archive with that local_blocks.
 	ArchiveLocalBlocks int `json:"archive_local_blocks,omitzero"`
 }

@@ -55,6 +55,7 @@ func (s *Scenario) Validate() error {
 		checkRange("validators.top_five_share", validators.TopFiveShare, 0, 1),
 		checkChoice("validators.allocation", validators.Allocation, AllocationEqual, AllocationProportional),
 		checkRange("validators.node_stake_sigma", validators.NodeStakeSigma, 0, 5),
+		checkRange("validators.block_mib", validators.BlockMiB, 0, protocol.HighestBlockBytes>>20),
 		checkRange("validators.epoch_rounds", validators.EpochRounds, 4, 1_000_000),
 		checkRange("validators.round_interval_ms", validators.RoundInterval, 50, maxMillis),
 		checkRange("validators.sites_per_firm", validators.SitesPerFirm, 0, MaxValidators),

@@ -28,7 +28,7 @@ type AllowanceState struct {
 	protocol.Allowance
 	used int64 // in milliTransfers
 	time protocol.Time
-	// blockEntryCount is the most entries that one block can have.
+	// blockEntryCount is the most entries that one block can have, or Rules.MinAllowanceMargin.
 	blockEntryCount int64
 }
 
@@ -81,9 +81,10 @@ func (e *Executor) loadAllowance(key registry.AllowanceKey, registry *registry.R
 	readCounter func(Counter) protocol.Amount,
 ) (AllowanceState, allowanceCounters) {
 	epoch := e.parameters.GetEpoch(height)
+	marginEntries := max(registry.GetMaxEntries(epoch), registry.Schedule.GetVersion(epoch).Rules().MinAllowanceMargin)
 	state := AllowanceState{
 		Allowance: registry.GetAllowance(key), time: timestamp,
-		blockEntryCount: int64(min(registry.GetMaxEntries(epoch), int(registry.GetBlockLimits(epoch).Bytes)/TransferFixedBytes)),
+		blockEntryCount: int64(min(marginEntries, int(registry.GetBlockLimits(epoch).Bytes)/TransferFixedBytes)),
 	}
 	counters := allowanceCounters{charged: readCounter(getAllowanceCounter(key, counterCharged)), time: protocol.Amount(timestamp)}
 	if counters.charged > 0 {

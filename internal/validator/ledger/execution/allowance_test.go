@@ -35,12 +35,13 @@ func TestDefaultsLetOneFirmSendThePeakAndTheCapacityScenarios(t *testing.T) {
 	if rate := int(rules.DefaultAllowance.TransfersPerSecond) / f.BuildPayment(transfer).ComputeAllowanceCost(1); rate < peakRate {
 		t.Errorf("a firm that has spent its burst can send %d payments a second, expected %d", rate, peakRate)
 	}
-	for name, load := range map[string]struct{ rate, seconds, transferBytes int }{"capacity-4": {100_000, 60, 600}, "capacity-4-files": {250_000, 30, 250}} {
+	const networkRate, transferBytes = 40_000, 500
+	if limits := rules.DefaultBlockLimits; 2*networkRate*transferBytes > int(limits.Bytes) || 2*networkRate > limits.GetMaxEntries(rules) {
+		t.Errorf("2 s of %d transfers/s exceed the block limits %+v", networkRate, limits)
+	}
+	for name, load := range map[string]struct{ rate, seconds int }{"capacity-4": {100_000, 60}, "capacity-4-files": {250_000, 30}} {
 		if transferCount := load.rate * load.seconds; transferCount > int(rules.DefaultAllowance.Burst) {
 			t.Errorf("%s has %d transfers, above the burst of %d", name, transferCount, rules.DefaultAllowance.Burst)
-		}
-		if limits := rules.DefaultBlockLimits; 2*load.rate*load.transferBytes > int(limits.Bytes) || 2*load.rate > limits.GetMaxEntries(rules) {
-			t.Errorf("a round of %s exceeds the block limits %+v", name, limits)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -55,7 +54,7 @@ func (s *delayedSetting[T]) code(c *codec.Coder, name string, codeValue func(*T,
 	})
 }
 
-// GetBlockLimits returns the limits in epoch as for long rounds, which allowances use at any interval. They are final for the epoch of the following block and the next one.
+// GetBlockLimits returns the limits in epoch. They are final for the epoch of the following block and the next one.
 func (r *Registry) GetBlockLimits(epoch uint64) protocol.BlockLimits {
 	return r.blockLimits.getValue(epoch, r.Schedule.GetVersion(epoch).Rules().DefaultBlockLimits)
 }
@@ -63,13 +62,6 @@ func (r *Registry) GetBlockLimits(epoch uint64) protocol.BlockLimits {
 // GetMaxEntries returns the limit on a block's entries in epoch. It is final when GetBlockLimits is.
 func (r *Registry) GetMaxEntries(epoch uint64) int {
 	return r.GetBlockLimits(epoch).GetMaxEntries(r.Schedule.GetVersion(epoch).Rules())
-}
-
-// ComputeBlockLimits returns the limits that a block of epoch must keep, at that epoch's interval. They are final when GetBlockLimits is.
-func (r *Registry) ComputeBlockLimits(parameters *protocol.Parameters, epoch uint64) (limits protocol.BlockLimits, maxEntries int) {
-	rules := r.Schedule.GetVersion(epoch).Rules().AdaptToInterval(cmp.Or(r.GetRoundIntervalMillis(epoch), parameters.RoundIntervalMillis))
-	limits = r.blockLimits.getValue(epoch, rules.DefaultBlockLimits)
-	return limits, limits.GetMaxEntries(rules)
 }
 
 // GetRoundIntervalMillis returns Header.RoundIntervalMillis in epoch, which is 0 before the first change. It is final

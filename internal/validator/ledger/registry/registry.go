@@ -79,6 +79,9 @@ func NewFromGenesis(genesis *protocol.Genesis) (*Registry, error) {
 		SnapshotHash: hash, NextSnapshotHash: hash,
 		Validators: make([]Validator, len(state.Registrations)),
 	}
+	if state.BlockLimits != nil {
+		registry.blockLimits = delayedSetting[protocol.BlockLimits]{{value: *state.BlockLimits}}
+	}
 	for _, firm := range state.Firms {
 		registry.Firms = append(registry.Firms, Firm{Firm: firm})
 	}
