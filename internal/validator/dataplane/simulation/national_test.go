@@ -29,11 +29,14 @@ func newNationalScenario(seed uint64, validatorCount int, rate float64, duration
 }
 
 var nationalVariants = map[string]func(*Scenario){
-	"steady":        func(*Scenario) {},
-	"light":         func(s *Scenario) { s.Phases[1].Rate, s.FirmZipf = 4000, 1 },
-	"double":        func(s *Scenario) { s.Phases[1].Rate, s.CostFactor = 2*s.Phases[1].Rate, 0.7 },
-	"busy":          func(s *Scenario) { s.CostFactor, s.StealShares[0], s.StealShares[5] = 2, 0.25, 0.4 },
-	"overloaded":    func(s *Scenario) { s.CostFactor, s.StealShares[0], s.StealShares[5] = 3.5, 0.25, 0.4 },
+	"steady":     func(*Scenario) {},
+	"light":      func(s *Scenario) { s.Phases[1].Rate, s.FirmZipf = 4000, 1 },
+	"double":     func(s *Scenario) { s.Phases[1].Rate, s.CostFactor = 2*s.Phases[1].Rate, 0.7 },
+	"busy":       func(s *Scenario) { s.CostFactor, s.StealShares[0], s.StealShares[5] = 2, 0.25, 0.4 },
+	"overloaded": func(s *Scenario) { s.CostFactor, s.StealShares[0], s.StealShares[5] = 3.5, 0.25, 0.4 },
+	"slow-hosts": func(s *Scenario) {
+		s.Phases[1].Rate, s.CostFactor, s.StealShares[3] = 12_000, 2.5, 0.7
+	},
 	"slow-gateway":  func(s *Scenario) { s.StealShares[0], s.StealShares[1], s.StealTime = 0.4, 0.4, 60*time.Millisecond },
 	"lossy-gateway": func(s *Scenario) { s.Network.HostLossRates = []float64{0.15, 0.15} },
 	"slow-round": func(s *Scenario) {

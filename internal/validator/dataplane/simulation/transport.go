@@ -51,6 +51,8 @@ func (p *peer) GetMaxDatagram() int              { return transport.MaxDatagram 
 
 // messenger drives the production transport.Scheduler. Handshakes, encryption and path MTU discovery are left out.
 type messenger struct {
+	// isAwake reports that the rate control has advanced since the sender last woke.
+	isAwake   bool
 	scheduler *transport.Scheduler
 	// peers is indexed by ID.
 	peers []peer
@@ -89,7 +91,7 @@ func (n *node) startTransport() {
 }
 
 // WakeSender implements transport.Driver. The sender runs in each time slice anyway.
-func (n *node) WakeSender() {}
+func (n *node) WakeSender() { n.isAwake = false }
 
 // IsActive implements transport.Prober. Consensus never pauses for long.
 func (n *node) IsActive(time.Duration) bool { return true }
@@ -176,10 +178,10 @@ func (n *node) sendPackets(end time.Duration) {
 		n.transmitPacket(p)
 		n.sendTime, n.sender.remaining = n.sendTime+cost, n.sender.remaining+cost
 	}
-	for isAwake := false; n.sendTime < end; {
-		if !isAwake {
+	for n.isAwake = false; n.sendTime < end; {
+		if !n.isAwake {
+			n.isAwake = true
 			n.scheduler.AdvanceRateControl(toClock(n.sendTime))
-			isAwake = true
 		}
 		if len(n.probes) > 0 {
 			sendPacket(n.probes[0])
@@ -192,7 +194,7 @@ func (n *node) sendPackets(end time.Duration) {
 			sendPacket(n.buildPacket(recipient.(*peer).id, frames))
 		case len(n.probes) > 0:
 		case readyTime < toClock(end):
-			n.sendTime, isAwake = max(n.sendTime+time.Microsecond, readyTime-bootTime), false
+			n.sendTime, n.isAwake = max(n.sendTime+time.Microsecond, readyTime-bootTime), false
 		default:
 			n.sendTime = end
 		}
