@@ -17,6 +17,8 @@ const (
 	resumedWeight = 2 + batcherWeight
 	// A validator counts as a sender, and its backlog as stated, for activityLifetime after its latest broadcast.
 	activityLifetime = 2 * time.Second
+	// If the network were their limit, senders with a backlog would cause more than minBacklogShare of the load.
+	minBacklogShare = 0.25
 	// minBatchCharge is the least that a batch counts, so that the limits on bytes also bound batch counts.
 	minBatchCharge = minBatchBytes
 )
@@ -37,6 +39,8 @@ type shares struct {
 	// backlogTime is when another validator last stated a backlog, and ownBacklogTime when this one did. Its current
 	// run of such batches began at ownBacklogStart.
 	backlogTime, ownBacklogTime, ownBacklogStart time.Duration
+	// sharedBacklogTime is when the senders with a backlog last caused minBacklogShare of the load.
+	sharedBacklogTime time.Duration
 	// phase, from 0 to 1, separates the senders that resume at the same time.
 	phase float64
 }
@@ -51,7 +55,7 @@ type usage struct {
 }
 
 func newShares(e *environment) *shares {
-	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast, phase: e.random.Float64()}
+	return &shares{environment: e, backlogTime: distantPast, ownBacklogTime: distantPast, sharedBacklogTime: distantPast, phase: e.random.Float64()}
 }
 
 // recordActivity makes sender count as one.
@@ -87,10 +91,17 @@ func (s *shares) recordBroadcast(sender *peer, byteCount int, report Report) {
 	}
 }
 
+// removeIdleSenders also decides whether the others' backlogs are the network's. One slow gateway would otherwise stop every
+// validator's measurement of the calm load and the base delay, and delay every repair.
 func (s *shares) removeIdleSenders() {
+	var totalRate, backlogRate float64
 	s.senders = slices.DeleteFunc(s.senders, func(u *usage) bool {
 		if s.now-u.broadcastTime >= activityLifetime {
 			u.report = Report{}
+		}
+		rate := u.bytes.getRate(s.now)
+		if totalRate += rate; u.report.HasBacklog {
+			backlogRate += rate
 		}
 		if s.now-u.activityTime < activityLifetime {
 			return false
@@ -100,13 +111,14 @@ func (s *shares) removeIdleSenders() {
 		*u = usage{}
 		return true
 	})
+	if backlogRate > minBacklogShare*totalRate || backlogRate > 0 && s.chain.isRecovering(s.now) {
+		s.sharedBacklogTime = s.now
+	}
 }
 
 func (s *shares) hasForeignBacklog() bool { return s.now-s.backlogTime < activityLifetime }
 
-func (s *shares) hasAnyBacklog() bool {
-	return s.hasForeignBacklog() || s.now-s.ownBacklogTime < activityLifetime
-}
+func (s *shares) hasAnyBacklog() bool { return s.now-s.sharedBacklogTime < activityLifetime }
 
 func (s *shares) hasBacklog(sender *peer) bool { return s.usages.obtain(sender.id).report.HasBacklog }
 

@@ -73,3 +73,14 @@ func TestSendersThatResumeTogetherStayWithinTheCapacity(t *testing.T) {
 	total := (firmCount*gatewayCount-1)*s.computeOwnRate(testCapacity, time.Second, false) + s.computeOwnRate(testCapacity, time.Second, true)
 	requireNear(t, "the sum of the first rates", total, testCapacity)
 }
+
+func TestBacklogOfOneSmallSenderIsNotTheNetworks(t *testing.T) {
+	for byteCount, isExpected := range map[int]bool{minBatchBytes: false, 8 * minBatchBytes: true} {
+		s := newShares(newTestEnvironment(10, 1))
+		s.recordBroadcast(s.findPeer(1), 10*minBatchBytes, Report{})
+		s.recordBroadcast(s.findPeer(2), byteCount, Report{HasBacklog: true})
+		if s.removeIdleSenders(); s.hasAnyBacklog() != isExpected {
+			t.Errorf("a backlog behind %d of %d bytes gave hasAnyBacklog %t", byteCount, byteCount+10*minBatchBytes, !isExpected)
+		}
+	}
+}
