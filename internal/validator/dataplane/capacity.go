@@ -33,6 +33,8 @@ const (
 	// Congestion leaves the capacity calmHeadroom above the calm load, and an overdue block resumeHeadroom above it.
 	calmHeadroom, resumeHeadroom = 1.2, 1.5
 	linkGain                     = 1.25
+	// Up to safeLinkShare of a validator's part of its link, a drain has the gain drainGain.
+	safeLinkShare, drainGain = 0.6, 4
 
 	initialBaseDelay, maxBaseDelay = time.Second, 1500 * time.Millisecond
 )
@@ -99,6 +101,14 @@ func (c *capacity) setLinkRate(bytesPerSecond float64) {
 	}
 }
 
+// computeSafeRate returns a load that the link carries even if all validators of this firm share it, or 0 if that is unknown.
+func (c *capacity) computeSafeRate() float64 {
+	if c.self == nil || math.IsInf(c.linkRate, 1) {
+		return 0
+	}
+	return safeLinkShare * c.linkRate / float64(max(len(c.self.firm.validators), 1))
+}
+
 func (c *capacity) getLoad() float64 { return c.load.getRate(c.now) }
 
 // getBaseDelay returns the time from a broadcast to a quorum's acknowledgments without queueing, which is three
@@ -160,8 +170,8 @@ func (c *capacity) getCalmDeliveryRatio() float64 { return c.calmDeliveryRatios.
 
 func (c *capacity) getFloor() float64 { return max(calmHeadroom*c.calmLoads.Get(50), minCapacity) }
 
-// getSurgeLoad returns the load above which no recent turn has shown that it fits.
-func (c *capacity) getSurgeLoad() float64 { return max(fastGain*c.calmLoads.Get(50), minSurgeLoad) }
+// getSurgeLoad returns the load above which no two recent turns have shown that it fits.
+func (c *capacity) getSurgeLoad() float64 { return max(fastGain*c.calmLoads.Get(80), minSurgeLoad) }
 
 func (c *capacity) isSurging() bool { return c.getLoad() > c.getSurgeLoad() }
 
@@ -186,7 +196,7 @@ func (c *capacity) updateRate(latest congestion) {
 	c.congestion, c.updateTime = latest, c.now
 	if c.chain.isBlockOverdue(c.now) {
 		// The backlog leaves all senders at once, before any of them has seen congestion.
-		floor := max(resumeHeadroom*c.calmLoads.Get(50), minResumeRate)
+		floor := max(resumeHeadroom*c.calmLoads.Get(50), c.computeSafeRate(), minResumeRate)
 		c.bytesPerSecond = min(c.bytesPerSecond, max(c.bytesPerSecond*math.Pow(overdueDecay, elapsedSeconds), floor))
 		return
 	}
@@ -219,14 +229,14 @@ func (c *capacity) updateRate(latest congestion) {
 
 func (c *capacity) raiseRate(gain, severity float64) {
 	load := c.getLoad()
-	if load > maxGain*c.congestedLoad {
-		c.congestionTime = distantPast // The other senders have shown that it was chance.
-	}
 	target := gain * load
 	switch calmTime := c.now - c.congestionTime; {
 	case calmTime < congestionMemory:
 		target = min(target, c.congestedLoad*(initialProbeShare+probeAcceleration*calmTime.Seconds()*calmTime.Seconds()))
 	case c.chain.isRecovering(c.now):
+		if severity < 0.5 {
+			target = max(target, min(drainGain*load, c.computeSafeRate()))
+		}
 	case !c.hasBacklog:
 		target = max(fastGain*load, c.getSurgeLoad())
 	case severity < 0.5:

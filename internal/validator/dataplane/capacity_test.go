@@ -41,8 +41,10 @@ func TestCapacityDoublesWithTheLoadAndThenStaysUnderTheOneThatLostShards(t *test
 	requireNear(t, "the rate with loss", c.getRate(), 18e6)
 	c.observeLoad(18e6, testBaseDelay, backlogWithoutLoss)
 	requireNear(t, "the rate soon after loss", c.getRate(), 18e6)
-	c.observeLoad(30e6, testBaseDelay, backlogWithoutLoss)
-	requireNear(t, "the rate after a far higher load has fit", c.getRate(), 60e6)
+	for range congestionMemory / testRoundInterval {
+		c.observeLoad(30e6, testBaseDelay, backlogWithoutLoss)
+	}
+	requireNear(t, "the rate long after loss", c.getRate(), 60e6)
 }
 
 func TestCapacitySurvivesIdleTimeAndStaysNearTheLink(t *testing.T) {
@@ -115,4 +117,28 @@ func TestLaggingLossDoesNotCompoundAtOnce(t *testing.T) {
 	c.load.perSecond = peakLoad / 4
 	c.updateRate(lossy)
 	requireNear(t, "the rate", c.getRate(), minPeakShare*peakLoad)
+}
+
+func TestDrainRisesFastUpToTheFirmsPartOfTheLink(t *testing.T) {
+	const linkRate, firmSize = 100e6, 2
+	c := newCapacity(newTestEnvironment(4, firmSize))
+	c.setLinkRate(linkRate)
+	c.now += time.Minute
+	c.updateRate(backlogWithoutLoss)
+	requireNear(t, "the rate after a halt", c.getRate(), minSurgeLoad)
+	c.applyTestBlock(1)
+	for _, step := range [][2]float64{{5e6, drainGain * 5e6}, {20e6, safeLinkShare * linkRate / firmSize}, {30e6, maxGain * 30e6}} {
+		c.observeLoad(step[0], testBaseDelay, backlogWithoutLoss)
+		requireNear(t, "the rate of the drain", c.getRate(), step[1])
+	}
+}
+
+func TestSurgeEndsAfterTwoCalmTurns(t *testing.T) {
+	c := newCalmCapacity()
+	for turnCount := 1; turnCount <= 2; turnCount++ {
+		c.observeLoad(10*testCalmLoad, testBaseDelay, congestion{deliveryRatio: 1})
+		if c.recordTurn(); c.isSurging() != (turnCount < 2) {
+			t.Errorf("after %d turns, isSurging is %t", turnCount, c.isSurging())
+		}
+	}
 }
