@@ -152,7 +152,7 @@ func (q *batchQueue) getCutTime(batchBytes int) time.Duration {
 	case q.chain.isBatcher(q.self.id):
 		return q.lastCutTime + q.stretchTimeout(q.computeBatchInterval())
 	}
-	return q.lastCutTime + q.computeFillTime()*time.Duration(batchBytes)/minBatchBytes
+	return q.lastCutTime + q.computeFillTime()*time.Duration(max(batchBytes, minBatchBytes))/minBatchBytes
 }
 
 // cutBatch returns at least one transaction, and more up to maxByteCount. It offers each but the last one in the

@@ -111,8 +111,11 @@ func (c *Core) getCutTime() time.Duration {
 // computeBatchBytes returns the size at which a proposal can list the batches of a round, with a margin for smaller ones.
 func (c *Core) computeBatchBytes() int {
 	const margin = 1.5
-	roundBytes := c.capacity.getLoad() * c.chain.head.RoundInterval.Seconds()
-	return min(max(int(margin*roundBytes)/max(c.computeProposalLimits().BatchCount, 1), minBatchBytes), maxBatchBytes)
+	roundBytes, leastBytes := c.capacity.getLoad()*c.chain.head.RoundInterval.Seconds(), minBatchBytes
+	if c.chain.head.RoundInterval <= 2*c.computeFillTime() {
+		leastBytes /= 2 // Filling minBatchBytes could take most of a round.
+	}
+	return min(max(int(margin*roundBytes)/max(c.computeProposalLimits().BatchCount, 1), leastBytes), maxBatchBytes)
 }
 
 func (c *Core) computeBacklogBatchBytes() int {

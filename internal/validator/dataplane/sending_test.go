@@ -129,3 +129,14 @@ func TestParityOfABacklogCoversOnlyAPartOfTheLoss(t *testing.T) {
 		t.Errorf("parity assumes %v without a backlog and %v with one, expected 0.6 and %v", calm.DeliveryRatio, backlog.DeliveryRatio, minBacklogDelivery)
 	}
 }
+
+func TestShortRoundsCutBatchesOfHalfTheSize(t *testing.T) {
+	for roundInterval, expected := range map[time.Duration]time.Duration{250 * time.Millisecond: shortBatchInterval, 2 * time.Second: maxFillTime} {
+		c := newTestCore(2000, 10)
+		c.self, c.chain.head.RoundInterval, c.queue.lastCutTime = c.findPeer(1), roundInterval, 0
+		c.queue.pushSubmission(newTestTransaction(1, 0, minBatchBytes/2))
+		if cutTime := c.queue.getCutTime(c.computeBatchBytes()); cutTime != expected {
+			t.Errorf("with rounds of %v, half of a batch waits for %v, expected %v", roundInterval, cutTime, expected)
+		}
+	}
+}
