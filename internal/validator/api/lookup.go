@@ -98,7 +98,7 @@ func (s *Server) concealLookup(c *call, key protocol.TransferKey, lookupErr erro
 	switch {
 	case s.ledger.GetMissingHeight() > 0:
 		return newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
-	case lookupErr != nil && !errors.Is(lookupErr, ledger.ErrNotFound):
+	case lookupErr != nil && !errors.Is(lookupErr, ledger.ErrNotFound) && wire.GetCode(lookupErr) != wire.CodeArchived:
 		return lookupErr
 	case c.gateErr != nil || !s.ledger.HasArchivedEntries():
 		return c.gateErr

@@ -2,12 +2,14 @@ package api
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestFullStreamClassRefusesOnlyItsOwnRequests(t *testing.T) {
@@ -76,6 +78,23 @@ func TestPreferRecentRefusesOnlyReadsOfTheArchive(t *testing.T) {
 	}
 	expectEqual(t, "status of a recent feed", readRecent(1, "/v1/firms/1/feed?from_height=%d", f.ledger.Head().Header.Height).status, http.StatusOK)
 	f.expectProblem(readRecent(1, "/v1/firms/1/feed?cursor=%d", 0), client.CodeArchived)
+}
+
+// A caller that has exhausted its rate would otherwise see from the delay whether another firm has used an ID.
+func TestPreferRecentChargesTheSameForAnyIDOfAnotherFirm(t *testing.T) {
+	f, archivedIDs := newArchiveFixture(t)
+	recent := f.signAsFirm1()
+	f.commitBlock(recent)
+	member, records := f.connectTLS(f.secrets.Firms[3].Access), f.server.limits.getFirmLimits(3).records
+	records.SetLimit(1e-9)
+	measureCharge := func(id protocol.TransferID) float64 {
+		tokenCount := records.Tokens()
+		f.expectProblem(f.request(member, fmt.Sprint("/v1/transfers/1/", id), nil, "Prefer", client.PreferRecent), client.CodeArchived)
+		return math.Round(tokenCount - records.Tokens())
+	}
+	expected := measureCharge(f.newID())
+	expectEqual(t, "charge for an archived ID", measureCharge(archivedIDs[0]), expected)
+	expectEqual(t, "charge for a recent ID", measureCharge(recent.EntryKey(0).ID), expected)
 }
 
 func TestHandoffPageEndsBeforeAnUnavailableBlock(t *testing.T) {
