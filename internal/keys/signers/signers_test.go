@@ -167,9 +167,12 @@ func TestMalformedURIsNameTheCauseAndNoPIN(t *testing.T) {
 
 func TestRedactPINKeepsTheRestOfAMessage(t *testing.T) {
 	for message, expected := range map[string]string{
-		"open pkcs11:?pin-value=73 5&1: no such file":           "open pkcs11:?pin-value=REDACTED: no such file",
-		`invalid argument "pkcs11:?pin-value=7351" for "--new"`: `invalid argument "pkcs11:?pin-value=REDACTED" for "--new"`,
-		"pkcs11:?PIN-value=7351":                                "pkcs11:?PIN-value=REDACTED",
+		"open pkcs11:?pin-value=73 5&1: no such file":                    "open pkcs11:?pin-value=REDACTED: no such file",
+		`invalid argument "pkcs11:?pin-value=7351" for "--new"`:          `invalid argument "pkcs11:?pin-value=REDACTED" for "--new"`,
+		`invalid argument "pkcs11:?pin-value=7: 3\" 5" for "--new": "x"`: `invalid argument "pkcs11:?pin-value=REDACTED" for "--new": "x"`,
+		`"pkcs11:id=1;pin=7351?a=b" or "pkcs11:?pin_value:7351"`:         `"pkcs11:id=1;pin=REDACTED" or "pkcs11:?pin_value:REDACTED"`,
+		"pkcs11:object=pin?pin-source=/pin: failed":                      "pkcs11:object=pin?pin-source=/pin: failed",
+		"pkcs11:?PIN-value=7351":                                         "pkcs11:?PIN-value=REDACTED",
 	} {
 		if actual := RedactPIN(message); actual != expected {
 			t.Errorf("RedactPIN(%q) is %q, expected %q", message, actual, expected)

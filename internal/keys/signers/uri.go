@@ -26,12 +26,16 @@ var (
 		"library-manufacturer", "library-description", "library-version", "object", "id", "type",
 	}
 	queryAttributes = []string{"module-path", "module-name", "pin-source", "pin-value"}
-	// pinPattern ends at a separator of an error message, so it covers a PIN with characters that lack their percent-encoding.
-	pinPattern = regexp.MustCompile(`(?im)(pin-value=).*?(" |: |"?$)`)
+	// These match pin-value and its misspellings, but not pin-source. A match ends with the quotation of its URI, or else at a separator
+	// of an error message, so it covers a PIN with characters that lack their percent-encoding.
+	quotedPINPattern = regexp.MustCompile(`(?i)("\s*pkcs11:[^"]*?[?&;]pin(?:.?value)?[=:])(?:\\.|[^"\\])*"`)
+	pinPattern       = regexp.MustCompile(`(?im)(pin.?value[=:]|[?&;]pin=).*?(" |: |"?$)`)
 )
 
 // RedactPIN removes the PIN of each URI in text, such as a message that quotes a command's argument.
-func RedactPIN(text string) string { return pinPattern.ReplaceAllString(text, "${1}REDACTED${2}") }
+func RedactPIN(text string) string {
+	return pinPattern.ReplaceAllString(quotedPINPattern.ReplaceAllString(text, `${1}"`), "${1}REDACTED${2}")
+}
 
 // keyURI is a valid URI of a key.
 type keyURI struct {
