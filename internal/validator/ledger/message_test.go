@@ -12,8 +12,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/verify"
 )
 
-// requireMessages checks that each firm's message feed has the IDs of expected, each with a valid proof, and that no money has moved.
-func (f *fixture) requireMessages(expected map[protocol.FirmID][]protocol.TransferID) {
+// requireMessages checks that each firm's message feed has the IDs of expected, each with a valid proof.
+func (f *fixture) requireMessageFeeds(expected map[protocol.FirmID][]protocol.TransferID) {
 	f.T.Helper()
 	for firm := range protocol.FirmID(ledgertest.FirmCount) {
 		var ids []protocol.TransferID
@@ -32,6 +32,14 @@ func (f *fixture) requireMessages(expected map[protocol.FirmID][]protocol.Transf
 		if !slices.Equal(ids, expected[firm]) {
 			f.T.Fatalf("the feed of firm %d has the messages %v, expected %v", firm, ids, expected[firm])
 		}
+	}
+}
+
+// requireMessages is requireMessageFeeds for a ledger on which no money has moved.
+func (f *fixture) requireMessages(expected map[protocol.FirmID][]protocol.TransferID) {
+	f.T.Helper()
+	f.requireMessageFeeds(expected)
+	for firm := range protocol.FirmID(ledgertest.FirmCount) {
 		if count := len(require.Value(f.ReadFeed(firm, 0, 10)).Movements) + len(f.readPendingFeed(firm)); count > 0 {
 			f.T.Fatalf("the other feeds of firm %d have %d elements, expected 0", firm, count)
 		}

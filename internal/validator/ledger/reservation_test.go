@@ -102,10 +102,19 @@ func (f *fixture) describeEntriesAndMovements() string {
 }
 
 func TestPendingTransfersFollowTheModelThroughRestartsRebuildsSyncsAndArchives(t *testing.T) {
+	runPendingModelWithRecoveries(t, false)
+}
+
+func TestMessagesFollowTheModelThroughRestartsRebuildsSyncsAndArchives(t *testing.T) {
+	runPendingModelWithRecoveries(t, true)
+}
+
+func runPendingModelWithRecoveries(t *testing.T, sendsMessages bool) {
 	t.Parallel()
 	h := &variedHistory{fixture: newFixture(t, smallLimits)}
 	builder := ledgertest.NewBuilder(t, h.Secrets, recordingChain{h})
 	m := ledgertest.NewPendingModel(&builder)
+	m.SendsMessages = sendsMessages
 	requireModel := func(f *fixture) {
 		t.Helper()
 		view, _ := f.getView()
@@ -131,6 +140,10 @@ func TestPendingTransfersFollowTheModelThroughRestartsRebuildsSyncsAndArchives(t
 		}
 		requireModel(h.fixture)
 	}
+	h.requireMessageFeeds(m.Messages)
+	if count := m.ResultCounts[protocol.ResultDelivered]; sendsMessages && count < 300 {
+		t.Errorf("%d messages were delivered, expected at least 300", count)
+	}
 	h.requireEndings(m)
 	expected := h.describeEntriesAndMovements()
 	synced := h.openEmpty()
@@ -142,6 +155,7 @@ func TestPendingTransfersFollowTheModelThroughRestartsRebuildsSyncsAndArchives(t
 	require.NoError(t, h.runHistorySteps(new(ledgerPeers)))
 	for _, f := range []*fixture{synced, h.fixture} {
 		f.requireEndings(m)
+		f.requireMessageFeeds(m.Messages)
 		if f.describeEntriesAndMovements() != expected || f.floor.getHeight() < 24 {
 			t.Errorf("with the floor at height %d, the answers differ or too little is archived", f.floor.getHeight())
 		}

@@ -56,3 +56,20 @@ func TestMessagesUseTheAllowanceByCountAndSize(t *testing.T) {
 		t.Errorf("%d transfers remain, expected %d", remaining, burst-2-4)
 	}
 }
+
+func TestMessagesAmongPendingTransfersFollowTheModel(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := newFixture(t)
+		f.SetSeed(seed)
+		m := ledgertest.NewPendingModel(&f.Builder)
+		m.SendsMessages = true
+		for range 40 {
+			m.CommitRandomBlock(f.Random.IntN(1 << f.Random.IntN(8)))
+			m.RequireState(f, f.state)
+		}
+		if m.ResultCounts[protocol.ResultDelivered] == 0 || m.ResultCounts[protocol.ResultUnknownFirm] == 0 {
+			t.Fatalf("with seed %d, the results are %v, expected delivered and rejected messages", seed, m.ResultCounts)
+		}
+	}
+}

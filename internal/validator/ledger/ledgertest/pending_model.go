@@ -25,11 +25,15 @@ type PendingModel struct {
 	OrderedLimit int
 	// HasSmallQueueLimits means that a block may examine only a part of the queues.
 	HasSmallQueueLimits bool
+	// SendsMessages adds messages to the workload.
+	SendsMessages bool
 	// OffsetCount counts the settlements that their payer could not have paid alone.
 	OffsetCount int
 	// Endings has the entry that ended each pending transfer, and ResultCounts counts all results.
 	Endings      map[protocol.TransferKey]execution.Outcome
 	ResultCounts map[protocol.Result]int
+	// Messages has the IDs of the delivered messages from or to each firm, in position order.
+	Messages map[protocol.FirmID][]protocol.TransferID
 
 	balances, creditLimits map[protocol.AccountID]protocol.Amount
 	defunded               protocol.Amount
@@ -47,7 +51,7 @@ type PendingModel struct {
 func NewPendingModel(b *Builder) *PendingModel {
 	m := &PendingModel{
 		Builder: b, OrderedLimit: protocol.MaxOrderedPayments, FirmLimit: protocol.MaxFirmReservations, ReleaseLimit: protocol.MaxLedgerEntries - protocol.MaxSettlements,
-		Endings: make(map[protocol.TransferKey]execution.Outcome), ResultCounts: make(map[protocol.Result]int),
+		Endings: make(map[protocol.TransferKey]execution.Outcome), ResultCounts: make(map[protocol.Result]int), Messages: make(map[protocol.FirmID][]protocol.TransferID),
 		balances: make(map[protocol.AccountID]protocol.Amount), creditLimits: make(map[protocol.AccountID]protocol.Amount),
 		isRevoked: make(map[protocol.PublicKey]bool), open: make(map[protocol.TransferKey]execution.PendingTransfer),
 	}
@@ -163,6 +167,9 @@ func (m *PendingModel) endPending(key protocol.TransferKey, ending execution.Out
 
 // applyTransfer returns the result of a transfer that has the position of outcome.
 func (m *PendingModel) applyTransfer(transfer *protocol.Transfer, signer protocol.PublicKey, outcome execution.Outcome) protocol.Result {
+	if transfer.Kind == protocol.TransferMessage {
+		return m.applyMessage(transfer)
+	}
 	check := m.checkDebit
 	if transfer.Kind.IsSignedEnding() {
 		check = m.checkAnswer

@@ -161,8 +161,11 @@ func (m *PendingModel) CommitRandomBlock(entryCount int) {
 	if entryCount > 0 && m.Random.IntN(8) == 0 {
 		steps = slices.Insert(steps, m.Random.IntN(entryCount), m.generateRevocationStep())
 	}
+	if m.SendsMessages {
+		steps = m.insertMessageSteps(steps)
+	}
 	var batches []*protocol.Batch
-	for chunk := range slices.Chunk(steps, 1+entryCount/3) {
+	for chunk := range slices.Chunk(steps, 1+max(entryCount, len(steps)-2)/3) {
 		var transactions []*protocol.Transaction
 		for _, step := range chunk {
 			transactions = append(transactions, step.transaction)
