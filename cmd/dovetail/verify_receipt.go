@@ -61,8 +61,8 @@ The genesis file cannot show that keys were retired, and leaked ones could sign 
   --node                A current validator must also have the receipt's block.
   --trust-retired-keys  Offline, from the genesis file alone. --devnet implies it.
 
-Exit status: 0 if the receipt proves that the transfer settled; 1 if there is no verdict, as when a file or a history
-proof is missing; 2 if the receipt is invalid; 4 if it is valid and proves that the transfer was rejected.`,
+Exit status: 0 if the receipt proves that the transfer settled, or that the message was delivered; 1 if there is no
+verdict, as when a file or a history proof is missing; 2 if the receipt is invalid; 4 if it proves any other result.`,
 		Example: "  dovetail verify receipt --genesis genesis.json --state verified.json receipt.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -193,7 +193,7 @@ func (v *receiptVerifier) printVerification(command *cobra.Command, data []byte)
 		Position: entry.Position, Timestamp: header.Timestamp, BlockHash: header.Hash(receipt.Network),
 		TrustedHeight: v.chain.Height(), IsConfirmed: v.usesNodeConfirmation(),
 	}
-	if entry.Result != protocol.ResultSettled {
+	if entry.Result != protocol.ResultSettled && entry.Result != protocol.ResultDelivered {
 		err = &cli.ExitError{Status: exitTransferNotSettled, Err: fmt.Errorf("the receipt proves that this entry moved no money: %s", entry.Result)}
 	}
 	if entry.Result.IsRejection() {
@@ -206,7 +206,9 @@ func (p *provenTransfer) writeText(output io.Writer) {
 	transfer := &p.Transfer
 	fmt.Fprintf(output, "The receipt is valid.\n  result      %s\n", p.Result)
 	fmt.Fprintf(output, "  transfer    %s of firm %d\n", transfer.ID, p.Firm)
-	if transfer.Kind != protocol.TransferMessage {
+	if transfer.Kind == protocol.TransferMessage {
+		fmt.Fprintln(output, "  payment     none: a message moves no money")
+	} else {
 		fmt.Fprintf(output, "  payment     %d minor units of %s from %s to %s\n", transfer.Amount, transfer.Currency, transfer.Debit, transfer.Credit)
 	}
 	if transfer.Kind != protocol.TransferPlain {
