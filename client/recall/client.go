@@ -11,6 +11,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -138,6 +139,8 @@ type Message struct {
 	Timestamp protocol.Time       `json:"timestamp_ms"`
 	// Fault says why the message is unreadable, or is about no payment between the two firms. The fields below are then zero.
 	Fault string `json:"fault,omitzero"`
+	// IsUnchecked means that the Fault is an outage of the validator's archive, so a later read may give the content.
+	IsUnchecked bool `json:"unchecked,omitzero"`
 	*Content
 	// Original has the payment's current status, and a post's amount. ReturnedAmount is the current sum of its returns.
 	Original       *client.TransferRecord `json:"original,omitzero"`
@@ -147,17 +150,20 @@ type Message struct {
 // maxConcurrentReads bounds the originals that ReadPage reads at once.
 const maxConcurrentReads = 8
 
-// ReadPage decrypts a page of client.Client.GetMessages or FollowMessages, and checks each link. Only a failed read is an error, so
-// that no sender can stop the feed.
+// ReadPage decrypts a page of client.Client.GetMessages or FollowMessages, and checks each link. Only a failed read of recent data
+// is an error, so that no sender can stop the feed.
 func (c *Client) ReadPage(ctx context.Context, page *client.MessagePage) ([]Message, error) {
-	messages := make([]Message, len(page.Transfers))
-	group, ctx := errgroup.WithContext(ctx)
+	messages, reads := make([]Message, len(page.Transfers)), permits.NewPool(maxConcurrentReads, maxConcurrentReads)
+	group, ctx := errgroup.WithContext(permits.WithOutageDetection(ctx))
 	group.SetLimit(maxConcurrentReads)
-	for index := range messages {
-		group.Go(func() error {
-			message, err := c.readMessage(ctx, &page.Transfers[index])
-			if err == nil {
-				messages[index] = *message
+	for index, record := range page.Transfers {
+		group.Go(func() (err error) {
+			transfer := record.Transfer
+			unread := Message{ID: record.ID, Sender: transfer.Debit.Firm(), Recipient: transfer.Credit.Firm(), Position: record.Position, Timestamp: record.Timestamp}
+			messages[index], err = permits.Read(ctx, reads, func(ctx context.Context) (Message, error) { return c.readMessage(ctx, unread, transfer) })
+			if errors.Is(err, permits.ErrArchiveOutage) {
+				unread.Fault, unread.IsUnchecked = err.Error(), true
+				messages[index], err = unread, nil
 			}
 			return err
 		})
@@ -168,9 +174,8 @@ func (c *Client) ReadPage(ctx context.Context, page *client.MessagePage) ([]Mess
 	return messages, nil
 }
 
-func (c *Client) readMessage(ctx context.Context, record *client.TransferRecord) (*Message, error) {
-	transfer := record.Transfer
-	message := &Message{ID: record.ID, Sender: transfer.Debit.Firm(), Recipient: transfer.Credit.Firm(), Position: record.Position, Timestamp: record.Timestamp}
+// readMessage returns message with the content or the fault of transfer.
+func (c *Client) readMessage(ctx context.Context, message Message, transfer *protocol.Transfer) (Message, error) {
 	var content *Content
 	var original *client.TransferRecord
 	plaintext, fault := c.opener.Open(*transfer)
@@ -183,7 +188,7 @@ func (c *Client) readMessage(ctx context.Context, record *client.TransferRecord)
 	if fault == nil {
 		var err error
 		if original, err = c.readOriginal(ctx, content.GetOriginalKey()); err != nil {
-			return nil, fmt.Errorf("read the original of message %s: %w", record.ID, err)
+			return message, fmt.Errorf("read the original of message %s: %w", message.ID, err)
 		}
 		fault = content.CheckLink(c.firm, transfer, original)
 	}
@@ -193,7 +198,7 @@ func (c *Client) readMessage(ctx context.Context, record *client.TransferRecord)
 	}
 	returned, err := c.ledger.GetReturnedAmount(ctx, content.GetOriginalKey())
 	if err != nil {
-		return nil, fmt.Errorf("read the returns of payment %s: %w", content.OriginalID, err)
+		return message, fmt.Errorf("read the returns of payment %s: %w", content.OriginalID, err)
 	}
 	message.Content, message.Original, message.ReturnedAmount = content, original, returned.Amount
 	return message, nil

@@ -162,7 +162,10 @@ func newRecallListCommand() *cobra.Command {
 
 func writeRecallLine(output io.Writer, message *recall.Message) {
 	fmt.Fprintf(output, "%s  %d/%d  %s  firm %d to %d  ", wire.FormatTime(message.Timestamp), message.Position.Height, message.Position.Index, message.ID, message.Sender, message.Recipient)
-	if message.Content == nil {
+	if message.IsUnchecked {
+		fmt.Fprintf(output, "UNCHECKED: %s\n", message.Fault)
+		return
+	} else if message.Content == nil {
 		fmt.Fprintf(output, "INVALID: %s\n", message.Fault)
 		return
 	}

@@ -43,10 +43,23 @@ A plain transfer took 4.1 to 4.9 µs of the ledger's CPU time before the ledger'
 - **The first tests missed 3 of 11 mutations.** One check of `CheckOriginal` was redundant, and the connector's lookups hid another. The third was a status request that finds a message.
 - **The schema tests passed because they were skipped** without `DOVETAIL_ISO20022_DIRECTORY`. With it, they found that a camt.029's `Chrgs/AgtAcct` was refused.
 
+## Messages that delay others
+
+Any firm can name an archived or unused ID, and a validator reads its archive for both. So during an outage of the archive, one message stopped its recipient's list.
+
+| Option | Result |
+| --- | --- |
+| Recognize an unused ID with the search route | Not built: the sender would name one of its archived transfers instead |
+| Deliver the content without the check | Not built: a third firm could recall another's payment by its UETR |
+| **Deliver the message as `unchecked`, without content** | Chosen for the JSON list and the Go client. It costs a page up to 4 s |
+
+`GET /v1/iso20022/recalls` does so only with `allow_missing_details`. It has no document for such a message, so a consumer that ignores the header would lose a real recall.
+
+That route also read the feed twice for each invalid message that it skipped: 2,004 reads for 1,000 of them and two recalls. It now checks a whole page, and a test bounds those reads to 50.
+
 ## What is left
 
-- While the archive is unreachable, one message about an archived or unknown payment stops its recipient's list. `allow_missing_details` would pass it, but without the content, whose link is unchecked.
-- The lab's workload and the promise check send no message, so no test has messages under faults of a network.
+- The lab's workload and the promise check send no message. The ledger's model test does, with floods, restarts, syncs and archives.
 - The TypeScript client does not compare a retry that it has encrypted again with the first attempt. Such a retry gets `id_conflict`.
 - Only the schemas of camt.056.001.09 and camt.029.001.10 were at hand. The versions before them are read with the same table of elements.
 - A flood of messages, like one of returns, interrupts a block's parallel execution. That was not measured.

@@ -74,7 +74,7 @@ export class Recalls {
     return { ...message, content: await sealReference(this.#network, buildMessageTransfer(sender, message), [getKey(sender), getKey(recipient)], plaintext) };
   }
 
-  /** Decrypts the transfer of an element of Client.followMessages, and checks its link. Only a failed request throws, so no sender can stop the feed. */
+  /** Decrypts the transfer of an element of Client.followMessages, and checks its link. Only a failed request throws. During an outage of the archive any sender can cause that, so keep such a message for later, and read on. */
   async readMessage(message: Transfer, signal: AbortSignal): Promise<Recall> {
     let content: RecallContent;
     try {

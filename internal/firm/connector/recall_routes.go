@@ -104,7 +104,7 @@ func (c *Connector) readRecalls(call *call, query recalls.Query) (*recalls.Page,
 }
 
 func (c *Connector) listRecalls(call *call) error {
-	query := recalls.Query{Limit: min(call.parseLimit(), recalls.MaxPageLength), Direction: client.Direction(call.query.Get("direction"))}
+	query := recalls.Query{Limit: min(call.parseLimit(), recalls.MaxPageLength), Direction: client.Direction(call.query.Get("direction")), AllowsUnchecked: true}
 	if call.query.Has("direction") && query.Direction != client.DirectionIncoming && query.Direction != client.DirectionOutgoing {
 		call.failParameter("direction is %.16q, expected %s or %s", query.Direction, client.DirectionIncoming, client.DirectionOutgoing)
 	}
@@ -115,12 +115,20 @@ func (c *Connector) listRecalls(call *call) error {
 	return err
 }
 
+// headerUnchecked marks a response that passes a message with IsUnchecked.
+const headerUnchecked = "Dovetail-Unchecked"
+
+// getRecallDocument passes an unchecked message only on request, because a consumer that ignores headerUnchecked would lose a recall.
 func (c *Connector) getRecallDocument(call *call) error {
-	page, err := c.readRecalls(call, recalls.Query{Limit: 1, Direction: client.DirectionIncoming, NeedsDocument: true})
+	query := recalls.Query{Limit: 1, Direction: client.DirectionIncoming, NeedsDocument: true, AllowsUnchecked: call.parseBool("allow_missing_details")}
+	page, err := c.readRecalls(call, query)
 	if err != nil {
 		return err
 	}
 	if call.writer.Header().Set(HeaderNextCursor, page.Next.String()); len(page.Messages) == 0 {
+		call.writer.WriteHeader(http.StatusNoContent)
+	} else if page.Messages[0].IsUnchecked {
+		call.writer.Header().Set(headerUnchecked, "true")
 		call.writer.WriteHeader(http.StatusNoContent)
 	} else {
 		call.writeBody(http.StatusOK, mediaTypeXML, []byte(page.Messages[0].Document))

@@ -58,7 +58,7 @@ func listRoutes() []route {
 		{"POST /v1/iso20022", tokens.AnyPaymentRight | tokens.RightAnswer | tokens.RightRecall, 0, []string{"resubmission", "wait_ms", "queue_until", "priority"}, (*Connector).postMessage},
 		{"GET /v1/iso20022/incoming", tokens.RightRead, memory.LookupBytes, feedParameters, (*Connector).getIncomingMessages},
 		{"GET /v1/iso20022/instant", tokens.RightRead | tokens.RightAnswer, memory.LookupBytes, []string{"cursor", "wait_ms"}, (*Connector).getInstantPayment},
-		{"GET /v1/iso20022/recalls", tokens.RightRead | tokens.RightRecall, memory.LookupBytes, []string{"cursor", "wait_ms"}, (*Connector).getRecallDocument},
+		{"GET /v1/iso20022/recalls", tokens.RightRead | tokens.RightRecall, memory.LookupBytes, []string{"cursor", "wait_ms", "allow_missing_details"}, (*Connector).getRecallDocument},
 		{"GET /v1/iso20022/camt.054", tokens.RightRead, memory.LookupBytes, feedParameters, (*Connector).getNotification},
 		{"GET /v1/iso20022/camt.053", tokens.RightRead, memory.PageBytes, []string{"account", "date", "from_time", "to_time"}, (*Connector).getStatement},
 		{"GET /v1/iso20022/camt.052", tokens.RightRead, memory.PageBytes, []string{"account", "from_time"}, (*Connector).getIntradayReport},

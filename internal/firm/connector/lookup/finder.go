@@ -81,15 +81,18 @@ func (f *Finder) LookUpTransfer(ctx context.Context, key protocol.TransferKey) (
 	return record, err
 }
 
-// LookUpPayment returns nil if the ID has no position, and is pending neither here nor at the validator.
+// LookUpPayment returns nil if the ID is that of a message, or has no position and is pending neither here nor at the validator.
 func (f *Finder) LookUpPayment(ctx context.Context, caller *tokens.Token, candidates *candidateSet, id protocol.TransferID) (*client.TransferRecord, error) {
 	// In the other order, a payment that finishes between the two steps would be in neither.
 	isOpen := f.IsOpen(id) || candidates != nil && slices.Contains(candidates.openIDs, id)
 	record, err := f.findTransfer(ctx, candidates, protocol.TransferKey{Firm: f.Firm, ID: id})
-	if record == nil && isOpen {
+	switch {
+	case record == nil && isOpen:
 		return &client.TransferRecord{Status: client.StatusPending}, nil
-	}
-	if record != nil && record.Transfer != nil && !caller.HasAccount(tokens.GetControlledAccount(record.Transfer)) {
+	case record == nil || record.Transfer == nil:
+	case record.Transfer.Kind == protocol.TransferMessage:
+		return nil, nil
+	case !caller.HasAccount(tokens.GetControlledAccount(record.Transfer)):
 		return nil, &problems.AccessError{Problem: problems.New(client.CodeForbidden, "token %s lacks the account of this payment", caller.Name)}
 	}
 	return record, err

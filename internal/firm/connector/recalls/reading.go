@@ -33,6 +33,8 @@ type Message struct {
 	Document string `json:"message,omitzero"`
 	// DetailsError says why the message has no Content, or why the sender's document was replaced.
 	DetailsError string `json:"details_error,omitzero"`
+	// IsUnchecked means that the original needs an archive that does not answer, so a later read may give the Content.
+	IsUnchecked bool `json:"unchecked,omitzero"`
 }
 
 // Original is the current state of the payment that a message is about.
@@ -65,8 +67,10 @@ type Query struct {
 	Wait             time.Duration
 	// Direction is empty for both.
 	Direction client.Direction
-	// NeedsDocument omits the messages without one.
+	// NeedsDocument omits the checked messages without one.
 	NeedsDocument bool
+	// AllowsUnchecked passes a message whose original needs an archive that does not answer. Any firm can send one.
+	AllowsUnchecked bool
 }
 
 // ReadPage returns the messages that the caller may see. The page ends before one whose original cannot be read, unless that is its first.
@@ -76,38 +80,60 @@ func (c Converter) ReadPage(ctx context.Context, query Query) (*Page, error) {
 	if err != nil {
 		return nil, err
 	}
-	var selected []int
+	messages, errs := c.readMessages(ctx, query, source.Transfers)
 	end := 0
-	for ; end < len(source.Transfers) && len(selected) < query.Limit; end++ {
-		if isOutgoing := source.Transfers[end].Firm == c.Finder.Firm; query.Direction == "" || isOutgoing == (query.Direction == client.DirectionOutgoing) {
-			selected = append(selected, end)
+	for count := 0; end < len(messages) && errs[end] == nil && count < query.Limit; end++ {
+		if messages[end] != nil {
+			count++
 		}
 	}
-	messages, errs := make([]*Message, end), make([]error, end)
-	_ = c.Finder.ForEachWithTimeout(ctx, len(selected), func(ctx context.Context, offset int) error {
-		index := selected[offset]
-		if offset > 0 { // A slow archive gets all of the time only if nothing else can be delivered.
-			ctx = permits.WithOutageDetection(ctx)
+	if end < len(messages) { // Only a validator's page has a cursor.
+		if end == 0 && !query.AllowsUnchecked {
+			return nil, fmt.Errorf("%w; during an outage of the archive, allow_missing_details=true passes this message", errs[0])
+		} else if end == 0 {
+			return nil, errs[0]
 		}
-		messages[index], errs[index] = c.readMessage(ctx, &source.Transfers[index])
-		return errs[index]
-	})
-	// The reads start in order, so each one before the first failure has completed.
-	if index := slices.IndexFunc(errs, func(err error) bool { return err != nil }); index == 0 {
-		return nil, errs[0]
-	} else if index > 0 {
-		end = index
-	}
-	if end < len(source.Transfers) { // Only a validator's page has a cursor.
 		feed.Limit = end
 		if source, err = c.readFeed(ctx, feed); err != nil {
 			return nil, err
 		}
 	}
-	messages = slices.DeleteFunc(messages[:min(end, len(source.Transfers))], func(message *Message) bool {
-		return message == nil || query.NeedsDocument && message.Document == ""
-	})
+	messages = slices.DeleteFunc(messages[:min(end, len(source.Transfers))], func(message *Message) bool { return message == nil })
 	return &Page{Messages: messages, Next: source.Next, HasMore: source.HasMore}, nil
+}
+
+// readMessages gives nil for a message that query omits. The reads start in order, so each one before the first error has completed.
+func (c Converter) readMessages(ctx context.Context, query Query, records []client.TransferRecord) ([]*Message, []error) {
+	ctx, cancel := c.Finder.NewReadContext(ctx, len(records))
+	defer cancel()
+	detectionContext := permits.WithOutageDetection(ctx)
+	messages, errs := make([]*Message, len(records)), make([]error, len(records))
+	_ = lookup.ForEachIndex(len(records), func(index int) error {
+		record, readContext := &records[index], detectionContext
+		if isOutgoing := record.Firm == c.Finder.Firm; query.Direction != "" && isOutgoing != (query.Direction == client.DirectionOutgoing) {
+			return nil
+		}
+		if index == 0 && !query.AllowsUnchecked {
+			readContext = ctx // A slow archive gets all of the time if nothing else can be delivered.
+		}
+		switch message, err := c.readMessage(readContext, record); {
+		case query.AllowsUnchecked && errors.Is(err, permits.ErrArchiveOutage):
+			// Its account is unknown, so every token gets it.
+			messages[index] = newMessage(record)
+			messages[index].IsUnchecked, messages[index].DetailsError = true, permits.ErrArchiveOutage.Error()
+		case err != nil:
+			errs[index] = err
+		case message != nil && (message.Document != "" || !query.NeedsDocument):
+			messages[index] = message
+		}
+		return errs[index]
+	})
+	return messages, errs
+}
+
+func newMessage(record *client.TransferRecord) *Message {
+	transfer := record.Transfer
+	return &Message{TransferID: record.ID, Sender: transfer.Debit.Firm(), Recipient: transfer.Credit.Firm(), Position: record.Position, Timestamp: record.Timestamp}
 }
 
 func (c Converter) readFeed(ctx context.Context, feed client.FeedQuery) (*client.MessagePage, error) {
@@ -118,8 +144,7 @@ func (c Converter) readFeed(ctx context.Context, feed client.FeedQuery) (*client
 
 // readMessage returns nil if the caller lacks the account of the original. A message without an original needs a token with all accounts.
 func (c Converter) readMessage(ctx context.Context, record *client.TransferRecord) (*Message, error) {
-	transfer := record.Transfer
-	message := &Message{TransferID: record.ID, Sender: transfer.Debit.Firm(), Recipient: transfer.Credit.Firm(), Position: record.Position, Timestamp: record.Timestamp}
+	transfer, message := record.Transfer, newMessage(record)
 	payload, fault := c.Finder.Keyring.ReadContent(ctx, transfer)
 	if _, isUnreadable := errors.AsType[*customerdata.UnreadableError](fault); fault != nil && !isUnreadable {
 		return nil, fault
