@@ -34,10 +34,19 @@ func (s coefficientSet) drawCoefficient(random *rand.ChaCha8) (coefficient [scal
 	for unusedBits := 64 - coefficientBits/s.windowBits; bits.OnesCount64(nonzeroDigitMask) != s.nonzeroDigitCount; {
 		nonzeroDigitMask = random.Uint64() >> unusedBits
 	}
-	for ; nonzeroDigitMask != 0; nonzeroDigitMask &= nonzeroDigitMask - 1 {
-		digit, bitOffset := uint16(random.Uint64()>>(65-s.windowBits))+1, bits.TrailingZeros64(nonzeroDigitMask)*s.windowBits
-		pair := coefficient[bitOffset/8:]
-		binary.LittleEndian.PutUint16(pair, binary.LittleEndian.Uint16(pair)|digit<<(bitOffset%8))
+	var words [scalar.ScalarSize/8 + 1]uint64
+	var randomBits uint64
+	for count := 0; nonzeroDigitMask != 0; count, nonzeroDigitMask = count+1, nonzeroDigitMask&(nonzeroDigitMask-1) {
+		// Each digit takes its own byte.
+		if randomBits >>= 8; count%8 == 0 {
+			randomBits = random.Uint64()
+		}
+		digit, bitOffset := randomBits&(1<<(s.windowBits-1)-1)+1, uint(bits.TrailingZeros64(nonzeroDigitMask)*s.windowBits)
+		words[bitOffset/64] |= digit << (bitOffset % 64)
+		words[bitOffset/64+1] |= digit >> (64 - bitOffset%64)
+	}
+	for index := range len(coefficient) / 8 {
+		binary.LittleEndian.PutUint64(coefficient[8*index:], words[index])
 	}
 	return coefficient
 }

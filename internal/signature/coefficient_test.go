@@ -29,23 +29,35 @@ func TestDrawnCoefficientsAreUniformInTheirSet(t *testing.T) {
 	for _, termCount := range testTermCounts {
 		set := selectCoefficientSet(termCount)
 		digitCount, maxDigit := coefficientBits/set.windowBits, 1<<(set.windowBits-1)
-		counts := make([]int, digitCount*maxDigit)
+		counts, equalCounts := make([]int, digitCount*maxDigit), make(map[[2]int]int)
 		for range drawCount {
 			coefficient := set.drawCoefficient(random)
 			slices.Reverse(coefficient[:])
-			remainder, nonzeroCount := new(big.Int).SetBytes(coefficient[:]), 0
+			remainder, digits := new(big.Int).SetBytes(coefficient[:]), []int(nil)
 			for digitIndex := 0; remainder.Sign() != 0; digitIndex++ {
 				digit := int(remainder.Bits()[0] % (1 << set.windowBits))
 				if digit > maxDigit || digitIndex >= digitCount {
 					t.Fatalf("%+v: digit %d of %x is %d, expected at most %d in %d digits", set, digitIndex, coefficient, digit, maxDigit, digitCount)
 				}
 				if remainder.Rsh(remainder, uint(set.windowBits)); digit > 0 {
-					nonzeroCount++
+					digits = append(digits, digit)
 					counts[digitIndex*maxDigit+digit-1]++
 				}
 			}
-			if nonzeroCount != set.nonzeroDigitCount {
-				t.Fatalf("%+v: %x has %d nonzero digits", set, coefficient, nonzeroCount)
+			if len(digits) != set.nonzeroDigitCount {
+				t.Fatalf("%+v: %x has %d nonzero digits", set, coefficient, len(digits))
+			}
+			for later := range digits {
+				for earlier := range later {
+					if digits[earlier] == digits[later] {
+						equalCounts[[2]int{earlier, later}]++
+					}
+				}
+			}
+		}
+		for pair, count := range equalCounts {
+			if expected := float64(drawCount) / float64(maxDigit); float64(count) > expected+6*math.Sqrt(expected) {
+				t.Errorf("%+v: the nonzero digits %v were equal in %d draws, expected about %.0f", set, pair, count, expected)
 			}
 		}
 		expected := float64(drawCount*set.nonzeroDigitCount) / float64(len(counts))
