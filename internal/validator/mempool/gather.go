@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
@@ -12,15 +13,21 @@ import (
 const (
 	gatherInterval = 25 * time.Millisecond
 	jobsPerWorker  = 12
-	maxGatherBytes = 512 << 10
+	maxGatherBytes = 1 << 20
 )
+
+// A validator that is short of CPU time saves more of that cost: its interval is gatherTimeFactor times the duration of its last
+// validations, up to maxGatherInterval. See journal/decisions/ledger-cpu.md.
+const gatherTimeFactor, maxGatherInterval = 3, 60 * time.Millisecond
 
 // gathering is the validation jobs that wait for the next verification.
 type gathering struct {
 	jobs      []dataplane.Action
 	byteCount int
-	// dueTime is gatherInterval after the start of the previous verification, or zero once a proposal waits.
+	// dueTime is an interval after the start of the previous verification, or zero once a proposal waits.
 	dueTime time.Time
+	// lastDuration is a time.Duration, which a worker sets after its turn.
+	lastDuration atomic.Int64
 }
 
 func (g *gathering) addJob(job *dataplane.ValidateBatch) {
@@ -41,7 +48,8 @@ func (g *gathering) isDue() bool { return len(g.jobs) > 0 && !time.Now().Before(
 
 func (g *gathering) takeJobs() []dataplane.Action {
 	jobs := g.jobs
-	*g = gathering{dueTime: time.Now().Add(gatherInterval)}
+	interval := min(max(gatherTimeFactor*time.Duration(g.lastDuration.Load()), gatherInterval), maxGatherInterval)
+	g.jobs, g.byteCount, g.dueTime = nil, 0, time.Now().Add(interval)
 	return jobs
 }
 

@@ -44,3 +44,23 @@ func TestValidationsWaitForOthersUnlessAProposalNeedsThem(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowValidationsLengthenTheGatherInterval(t *testing.T) {
+	for lastDuration, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: gatherInterval, 15 * time.Millisecond: 45 * time.Millisecond, time.Second: maxGatherInterval,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &Pool{ctx: t.Context(), jobs: make(chan dataplane.Action, jobsPerWorker), gatherTurn: make(chan *gathering, 1)}
+			gathered, startTime := new(gathering), time.Now()
+			gathered.lastDuration.Store(int64(lastDuration))
+			for range 2 {
+				p.jobs <- &dataplane.ValidateBatch{}
+				p.waitForJobs(gathered)
+				<-p.gatherTurn
+			}
+			if actual := time.Since(startTime); actual != expected {
+				t.Errorf("validations of %s were followed by an interval of %s, expected %s", lastDuration, actual, expected)
+			}
+		})
+	}
+}

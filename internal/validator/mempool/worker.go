@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
@@ -15,7 +16,7 @@ import (
 )
 
 func (p *Pool) runJobs(gathered *gathering) {
-	jobs := p.waitForJobs(gathered)
+	jobs, startTime := p.waitForJobs(gathered), time.Now()
 	// A worker with a backlog would otherwise keep consensus and the receiver waiting for its time slice.
 	runtime.Gosched()
 	var batches []checkedBatch
@@ -28,7 +29,10 @@ func (p *Pool) runJobs(gathered *gathering) {
 			batches = append(batches, checked)
 		}
 	}
-	p.verifyBatches(batches)
+	if len(batches) > 0 {
+		p.verifyBatches(batches)
+		gathered.lastDuration.Store(int64(time.Since(startTime)))
+	}
 }
 
 func (p *Pool) hasNewTransfer(hash protocol.Hash) bool {
