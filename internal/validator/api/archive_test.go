@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -85,4 +86,29 @@ func TestUnapprovedGroupDoesNotRevealAnIDWhileTheArchiveIsDown(t *testing.T) {
 	answer := f.probeID(usedID, f.newID())
 	expectEqual(t, "status for an archived ID", answer[:3], "503")
 	expectEqual(t, "answer for an unused ID", f.probeID(f.newID(), f.newID()), answer)
+}
+
+// silentPeers never send a block.
+type silentPeers struct{ trustingPeers }
+
+func (silentPeers) FetchBlock(ctx context.Context, _ uint64) (*protocol.CertifiedBlock, []*protocol.Batch, error) {
+	<-ctx.Done()
+	return nil, nil, ctx.Err()
+}
+
+// Any firm can make a connector read such an ID, with a recall.
+func TestPreferRecentRefusesAnotherFirmsIDWhileHistoryIsMissing(t *testing.T) {
+	f, usedIDs := newArchiveFixture(t)
+	config := &archive.Config{Directory: "/empty", KeyFile: filepath.Join(t.TempDir(), "key"), LocalBlocks: 16}
+	f.check(errors.Join(f.disk.MakeDirectory(config.Directory), os.WriteFile(config.KeyFile, []byte(strings.Repeat("12", 32)), 0o600)))
+	f.check(f.ledger.Archiver.OpenArchive(config))
+	var archiver sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	archiver.Go(func() { f.ledger.Archiver.RunHistory(ctx, silentPeers{}, slog.New(slog.DiscardHandler)) })
+	require.WaitUntil(t, "the segments are found missing", func() bool { return f.ledger.GetMissingHeight() > 0 })
+	cancel()
+	archiver.Wait()
+	for _, id := range []protocol.TransferID{usedIDs[0], f.newID()} {
+		f.expectProblem(f.request(f.connectTLS(f.secrets.Firms[3].Access), fmt.Sprint("/v1/transfers/1/", id), nil, "Prefer", client.PreferRecent), client.CodeArchived)
+	}
 }

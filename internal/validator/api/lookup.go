@@ -97,7 +97,7 @@ func (s *Server) readEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *l
 func (s *Server) concealLookup(c *call, key protocol.TransferKey, lookupErr error) error {
 	switch {
 	case s.ledger.GetMissingHeight() > 0:
-		return newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")
+		return cmp.Or(c.checkArchivePreference(), error(newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")))
 	case lookupErr != nil && !errors.Is(lookupErr, ledger.ErrNotFound) && wire.GetCode(lookupErr) != wire.CodeArchived:
 		return lookupErr
 	case c.gateErr != nil || !s.ledger.HasArchivedEntries():
