@@ -106,3 +106,21 @@ The causes found in these runs, and the fixes that followed, are in [heavy-loss.
 5. **Does a consensus broadcast through one member of each site shorten rounds?** It saves packets only where a broadcast has thousands of peers.
 
 `national-2000`, cut to 20 s, with and without that change, and `instant-wan-2000`, cut to 15 s, on 240 hosts and a collector.
+
+## Commit 9ac67fbb
+
+One run each, with two threads for each validator. Steal time was 5% on the median host, and 17 to 25% at the 90th percentile. No run showed a fork, a changed position or a wrong balance.
+
+| | `instant-wan-2000` | `national-2000` | The same, with direct consensus broadcasts |
+| --- | --- | --- | --- |
+| Certified; unresolved 10 s after the load | 4,016/s; 0 | **13,970/s; 120,151** | 11,290/s; 173,695 |
+| **p99,** and its limit | **0.91 s;** 0.76 | No outcome; 0.76 | No outcome |
+| Typical, in ms: in all; to the proposal; to the certificate; to the answer | 675; 338; 292; 44 | 2,740; 1,396; 1,105; 235 | 3,558; 2,050; 1,243; 262 |
+| Applied at half of the validators; 90%; the last, in ms | 330; 358; 18,277 | 1,141; 2,589; 45,159 | 1,444; 4,197; 44,468 |
+| The median validator: user space; kernel, in % of a core | 20; 6 | 38; 15 | 34; 14 |
+| Mean interval | 250 ms | 601 ms | 978 ms |
+| Bytes into a site for each payload byte | 1.86 | 2.21 | 2.73 |
+
+- **The collapse starts at the largest firm's two gateways.** The host of one has nine validators and the load generator, and gave it 0.53 of a core. Within seconds, 50 to 80 MB waited for its workers.
+- **Being behind cost more than keeping up.** That gateway then fetched up to 8.9 MB/s beside 10 MB/s of shards, and never returned. The client's copies added load for everyone, and the other firms' validators refused it 118,000 times.
+- **An overloaded host is not idle.** In 11 s of the third run, one sampled host had 8% idle time, 21% steal time and about 25 runnable threads. The idle third of the median host is an average over stalls and bursts.
