@@ -38,12 +38,6 @@ var hasSameLayout = func() bool {
 	return err == nil && point.Equal(edwards25519.NewGeneratorPoint()) == 1
 }()
 
-// curveD is -121665/121666. The curve is y^2 - x^2 = 1 + curveD * x^2 * y^2 (RFC 8032, section 5.1).
-var curveD = func() *field.Element {
-	one, d := new(field.Element).One(), new(field.Element)
-	return d.Negate(d.Mult32(d.Invert(d.Mult32(one, 121666)), 121665))
-}()
-
 // applyHint reports whether hint has the sign that commitment states, and is on the curve with its y. Only one x has both
 // properties, so point is then the result of decompressing commitment.
 func applyHint(point *curve.EdwardsPoint, commitment *curve.CompressedEdwardsY, hint *Hint) bool {
@@ -53,10 +47,7 @@ func applyHint(point *curve.EdwardsPoint, commitment *curve.CompressedEdwardsY, 
 	if !hasSameLayout || x.IsNegative() != int(commitment[31]>>7) {
 		return false
 	}
-	var left, right field.Element
-	left.Subtract(left.Square(&y), right.Square(&x))
-	right.Add(right.Multiply(right.Square(t.Multiply(&x, &y)), curveD), z.One())
-	if left.Equal(&right) != 1 {
+	if _, err := new(edwards25519.Point).SetExtendedCoordinates(&x, &y, z.One(), t.Multiply(&x, &y)); err != nil {
 		return false
 	}
 	*getCoordinates(point) = coordinates{x, y, z, t}
