@@ -1,6 +1,9 @@
 package erasure
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+)
 
 // AuthenticPrefixBytes is the length of the payload's start that Decode authenticates before it calls matchesDigest.
 const AuthenticPrefixBytes = shardAlignment
@@ -35,7 +38,9 @@ func (c *Codeword) decodePayload(matchesDigest func(candidate []byte) bool) erro
 	if err := c.recoverMissingData(); err != nil {
 		return err
 	}
-	isAuthentic := matchesDigest != nil && c.isFirstShardAuthentic() && matchesDigest(c.data[:c.Length:c.Length])
+	// The digest does not cover the padding, which the proofs of repairs depend on.
+	padding := c.data[c.Length:]
+	isAuthentic := matchesDigest != nil && bytes.Count(padding, []byte{0}) == len(padding) && c.isFirstShardAuthentic() && matchesDigest(c.data[:c.Length:c.Length])
 	if !isAuthentic {
 		if err := c.dropInvalidShards(); err != nil {
 			return err

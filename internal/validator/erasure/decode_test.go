@@ -129,3 +129,17 @@ func BenchmarkReceive(b *testing.B) {
 		}
 	}
 }
+
+// No digest covers the padding. A validator that kept damaged padding could serve no repair, and would never learn the cause.
+func TestDamagedPaddingOfADeferredShardIsNamed(t *testing.T) {
+	payload := generatePayload(20_000)
+	sent := encodeTestPayload(t, payload, 8)
+	lastIndex := sent.CountDataShards() - 1
+	received, damaged := openDeferred(t, sent, listIndexes(0, lastIndex)), transmitShard(t, sent, lastIndex)
+	damaged.Data[len(damaged.Data)-1] ^= 1
+	received.AddDeferred(damaged)
+	_, err := received.Decode(func(candidate []byte) bool { return bytes.Equal(candidate, payload) })
+	if invalid, isInvalid := errors.AsType[*InvalidShardsError](err); !isInvalid || !invalid.Indexes.Has(lastIndex) {
+		t.Errorf("the error is %#v and ProveShard is %t, expected shard %d to be invalid", err, received.ProveShard(0), lastIndex)
+	}
+}
