@@ -69,3 +69,22 @@ func TestOneNoisyPulseDoesNotRaiseTheRateAboveTheLink(t *testing.T) {
 	}
 	require.ExpectFailure(t, "pacer-noisy-pulse", violation)
 }
+
+// A faulty majority of the sample can leave every pulse without a verdict, by answering only the pings before it.
+func TestPulsesWithoutAVerdictReplaceTheSample(t *testing.T) {
+	sender := &RateControl{pacer: NewPacer(testLinkBytesPerSecond), peers: make([]WeightedPeer, 2*samplePeerCount)}
+	sample := &sender.sample
+	*sample = linkSample{trains: make([]pingTrain, 2), pingCount: maxTrainPings}
+	for range samplePeerCount {
+		sample.peers = append(sample.peers, &samplePeer{delays: [2]trainDelays{{count: maxTrainPings}}})
+	}
+	for pulseCount := 0; len(sample.peers) > samplePeerCount/2; pulseCount++ {
+		if pulseCount == 2*samplePeerCount {
+			t.Fatalf("%d of the peers remain after %d pulses, expected a minority", len(sample.peers), pulseCount)
+		}
+		sender.evaluatePulse(sample.peers, time.Second)
+	}
+	if rate := sender.pacer.bytesPerSecond; rate != testLinkBytesPerSecond {
+		t.Errorf("the rate is %d, expected the unchanged %d", rate, testLinkBytesPerSecond)
+	}
+}

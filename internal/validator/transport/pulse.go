@@ -22,6 +22,8 @@ func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
 	before, after := sample.trains[beforePulse], sample.trains[afterPulse]
 	intact, isOverflow, isKnown := sample.judgePulse(answered)
 	if !isKnown {
+		// A faulty majority of the sample could otherwise withhold its pongs, and stay for ever.
+		c.dropSamplePeer(sample.peers[0])
 		c.pulseDue = now + minPulseInterval
 		return
 	}
@@ -64,16 +66,21 @@ func (c *RateControl) evaluatePulse(answered []*samplePeer, now instant) {
 		c.pulseInterval = min(max(2*c.pulseInterval, minPulseInterval), maxInterval)
 		// The slowest peer is replaced, because the limit may be its own link.
 		// Every other time it is the oldest, because faulty peers would otherwise stay until they are the majority.
-		if c.replacesOldest = !c.replacesOldest; len(c.peers) > samplePeerCount {
-			replaced := sample.peers[0]
-			if !c.replacesOldest && !isOverflow {
-				replaced = slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
-			}
-			sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known == replaced })
+		replaced := sample.peers[0]
+		if c.replacesOldest = !c.replacesOldest; !c.replacesOldest && !isOverflow {
+			replaced = slices.MaxFunc(intact, func(a, b *samplePeer) int { return cmp.Compare(a.getPulseDelay(), b.getPulseDelay()) })
 		}
+		c.dropSamplePeer(replaced)
 	}
 	if c.pulseDue = now; !isInconclusive {
 		c.pulseDue += c.pulseInterval
+	}
+}
+
+// dropSamplePeer lets the next sample draw another peer, if there is one.
+func (c *RateControl) dropSamplePeer(dropped *samplePeer) {
+	if len(c.peers) > samplePeerCount {
+		c.sample.peers = slices.DeleteFunc(c.sample.peers, func(known *samplePeer) bool { return known == dropped })
 	}
 }
 
