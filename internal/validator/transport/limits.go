@@ -25,9 +25,22 @@ func (l *peerLimiter) tryTakeToken(limit rateLimit, now instant) bool {
 // their rate, while one packet holds hundreds of small ones.
 const minUnlimitedFrameBytes = 128
 
-func (f *frame) isRateLimited() bool {
-	isBulk := f.channel == Data || f.channel == Fetch
-	return !isBulk || len(f.data) < minUnlimitedFrameBytes
+// admitFrame applies inboundLimits. A sibling's Consensus frames may be passes, so unwrapConsensusMessage charges each whole
+// message to its origin. Faulty origins could otherwise exhaust the limit of an honest sibling.
+func (t *Transport) admitFrame(p *peer, received frame, now instant) bool {
+	channel := received.channel
+	if channel == Consensus && t.isSibling(p) {
+		if !received.isFragment {
+			return true
+		}
+		channel = Data
+	}
+	isBulk := channel == Data || channel == Fetch
+	return isBulk && len(received.data) >= minUnlimitedFrameBytes || p.tryTakeToken(channel, now)
+}
+
+func (p *peer) tryTakeToken(channel Channel, now instant) bool {
+	return p.inboundBuckets[channel].tryTakeToken(inboundLimits[channel], now)
 }
 
 // inboundLimits count the messages and fragments from one peer. A consensus message can cost a

@@ -158,12 +158,7 @@ func (t *Transport) receiveFrames(state *inbound, p *peer, id sessionID, plainte
 			stats.StaleDrops++
 			continue
 		}
-		// A sibling passes the Consensus messages of many origins, each of which has its own limit.
-		limitChannel := channel
-		if channel == Consensus && t.isSibling(p) {
-			limitChannel = Data
-		}
-		if received.isRateLimited() && !p.inboundBuckets[limitChannel].tryTakeToken(inboundLimits[limitChannel], now) {
+		if !t.admitFrame(p, received, now) {
 			stats.RateLimitDrops++
 			continue
 		}

@@ -137,12 +137,15 @@ func (t *Transport) enqueueSiteBuffer(p *peer) {
 
 // unwrapConsensusMessage returns the origin and the content of a message from p. The origin is nil if that is to be dropped.
 func (t *Transport) unwrapConsensusMessage(p *peer, message []byte, now instant) (origin *peer, content []byte) {
+	isReadable := len(message) > 0 && p.mayUseChannel(Consensus)
 	switch {
-	case len(message) == 0 || !p.mayUseChannel(Consensus):
-	case message[0] == envelopeMarker:
-		return t.receiveEnvelope(p, message, now)
-	case message[0] == passMarker:
+	case isReadable && message[0] == passMarker:
 		return t.receivePass(message[1:], now)
+	case t.isSibling(p) && !p.tryTakeToken(Consensus, now):
+		t.scheduler.stats[Consensus].RateLimitDrops++
+		return nil, nil
+	case isReadable && message[0] == envelopeMarker:
+		return t.receiveEnvelope(p, message, now)
 	}
 	return p, message
 }
@@ -190,7 +193,7 @@ func (t *Transport) receivePass(pass []byte, now instant) (origin *peer, message
 	switch {
 	case used == nil || !used.openSeal(pass[:sealBytes], message, &t.sites.nonce):
 		t.stats.RejectedPackets++
-	case !origin.inboundBuckets[Consensus].tryTakeToken(inboundLimits[Consensus], now):
+	case !origin.tryTakeToken(Consensus, now):
 		t.scheduler.stats[Consensus].RateLimitDrops++
 	default:
 		return origin, message

@@ -183,3 +183,37 @@ func TestPassesCountAgainstTheirOriginsLimitAndNotTheDistributors(t *testing.T) 
 		}
 	})
 }
+
+// Each origin's budget admits many short passes, so a few faulty ones together exceed any limit for the distributor.
+func TestPassesOfFaultyOriginsDisplaceNoOtherMessage(t *testing.T) {
+	runSiteFixture(t, func(f *siteFixture) {
+		distributor := f.members[distributorID]
+		envelope := buildEnvelope(1, slices.Repeat([]protocol.ValidatorID{siteMemberID}, maxEnvelopeEntries)...)
+		for distributor.GetStats().SentPasses <= uint64(inboundLimits[Data].burst) {
+			distributor.findPeer(outsiderID).passDebt = 0 // the budget of another origin
+			f.members[outsiderID].Send(Consensus, distributorID, envelope)
+			f.movePackets(outsiderID)
+			f.movePackets(distributorID)
+		}
+		f.received = nil
+		distributor.Send(Consensus, siteMemberID, []byte("vote"))
+		f.movePackets(distributorID)
+		f.expectReceived("2<1")
+		f.expectBroadcast(300, SiteBroadcast{}, distributorID, outsiderID)
+	})
+}
+
+func TestOwnMessagesOfASiblingHaveTheLimitOfConsensus(t *testing.T) {
+	for _, byteCount := range []int{0, 4, MaxPayload + 1} {
+		runSiteFixture(t, func(f *siteFixture) {
+			burst := inboundLimits[Consensus].burst
+			for range burst + 10 {
+				f.members[distributorID].Send(Consensus, siteMemberID, make([]byte, byteCount))
+				f.movePackets(distributorID)
+			}
+			if len(f.received) != burst {
+				t.Errorf("%d messages of %d bytes arrived, expected %d", len(f.received), byteCount, burst)
+			}
+		})
+	}
+}
