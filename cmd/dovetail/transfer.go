@@ -29,7 +29,7 @@ func newTransferCommand() *cobra.Command {
 		Example: "  dovetail transfer send --devnet devnet --from F0-1 --to F1-1 --currency USD --amount 1250",
 	}
 	command.AddCommand(newTransferSendCommand(), newTransferGetCommand(), newTransferReceiptCommand(), newTransferFeedCommand(),
-		newTransferReturnCommand(), newTransferRejectedCommand())
+		newTransferReturnCommand(), newTransferRejectedCommand(), newTransferTraceCommand())
 	return command
 }
 

@@ -73,7 +73,7 @@ func TestFirmLearnsNothingAboutAnotherFirm(t *testing.T) {
 		"/v1/accounts/F0-1/statement": "/v1/accounts/F0-999/statement", "/v1/firms/0/feed": "/v1/firms/0/feed?from_height=99", "/metrics": "/metrics",
 		existing + "/proof": absent + "/proof", existing + "/returned": absent + "/returned", "/v1/firms/0/accounts": "/v1/firms/0/accounts?from=999",
 		"/v1/firms/0/rejections": "/v1/firms/0/rejections?from_height=99", "/v1/firms/0/report": "/v1/firms/0/report?to_height=99",
-		"/v1/blocks/1/export": "/v1/blocks/99/export",
+		"/v1/blocks/1/export": "/v1/blocks/99/export", existing + "/trace": absent + "/trace",
 	} {
 		expectEqual(t, "owner's status for "+existingPath, f.request(owner, existingPath, nil).status, http.StatusOK)
 		actual := f.request(other, existingPath, nil)

@@ -58,6 +58,7 @@ func listRoutes() []route {
 		{get, "/v1/transfers/{firm}/{id}/receipt", members, gateOnAbsence, nil, (*Server).getReceipt},
 		{get, "/v1/transfers/{firm}/{id}/proof", members, gateOnAbsence, nil, (*Server).getProof},
 		{get, "/v1/transfers/{firm}/{id}/returned", members, gateAlways, nil, (*Server).getReturnedAmount},
+		{get, "/v1/transfers/{firm}/{id}/trace", members, gateAlways, nil, (*Server).getTrace},
 		{get, "/v1/transfers/{firm}/{id}/ending", members, gateOnAbsence, []string{"wait_ms"}, (*Server).getEnding},
 		{get, "/v1/transfers/{firm}/{id}/ending/receipt", members, gateOnAbsence, nil, (*Server).getEndingReceipt},
 		{get, "/v1/transfers/{firm}/{id}/ending/proof", members, gateOnAbsence, nil, (*Server).getEndingProof},

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -55,6 +56,8 @@ type Config struct {
 	MonitoringKeys []protocol.PublicKey
 	// Observers, unless nil, lets observers follow this server.
 	Observers *ObserverSource
+	// Traces defaults to a log that has only the API's records.
+	Traces TraceSource
 	// WallClock defaults to time.Now.
 	WallClock func() time.Time
 }
@@ -73,6 +76,7 @@ type Server struct {
 
 	monitoringKeys []protocol.PublicKey
 	observers      *ObserverSource
+	traces         TraceSource
 
 	metricsHandler http.Handler
 	rejections     *prometheus.CounterVec
@@ -121,6 +125,9 @@ func New(config Config) (*Server, error) {
 	config.Ledger.HandleSlowArchiveReads(s.historyWorkers.addWorker)
 	if s.wallClock == nil {
 		s.wallClock = time.Now
+	}
+	if s.traces = config.Traces; s.traces.Log == nil {
+		s.traces = TraceSource{Log: timeline.NewLog(), GetTime: s.wallClock}
 	}
 	s.connections = newConnectionTable(descriptorLimit, s.logger)
 	s.connections.limitMemory(cmp.Or(config.MemoryBytes, MaxMemoryBytes))

@@ -183,7 +183,10 @@ func (b *submission) flushAdmitted() {
 	for index := range b.admitted {
 		transactions[index] = b.admitted[index].Transaction
 	}
-	for index, err := range b.server.backend.SubmitAll(transactions) {
+	acceptTime := time.Now()
+	errs := b.server.backend.SubmitAll(transactions)
+	b.server.recordAcceptances(acceptTime, transactions, errs)
+	for index, err := range errs {
 		if err != nil {
 			// The backend refuses a retry whose block was committed since the first lookup.
 			b.refuseTransaction(b.admitted[index], cmp.Or(b.lookUpResults(b.admitted[index]), convertBackendError(err)))

@@ -18,7 +18,9 @@ import (
 // one JSON value at the end.
 func (b *submission) respond(wait time.Duration) error {
 	if !b.prefersMediaType(wire.MediaTypeNDJSON) {
-		_ = b.waitForOutcomes(wait, func([]int, bool) error { return nil })
+		indexes := make([]int, 0, len(b.outcomes))
+		_ = b.waitForOutcomes(wait, func(decided []int, _ bool) error { indexes = append(indexes, decided...); return nil })
+		b.recordAnswers(indexes)
 		status := http.StatusOK
 		if slices.ContainsFunc(b.outcomes, isPending) {
 			status = http.StatusAccepted
@@ -33,6 +35,7 @@ func (b *submission) respond(wait time.Duration) error {
 			b.addProofs(indexes)
 			proofCount = len(indexes)
 		}
+		b.recordAnswers(indexes)
 		b.holdPage(2*lineBufferBytes + proofBytes*proofCount)
 		defer b.holdPage(0)
 		buffer := lineBuffers.Get().(*[]byte)

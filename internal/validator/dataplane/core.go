@@ -13,6 +13,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	// Batches are the uncertified batches that the ledger holds.
 	Batches []*Batch
 	Random  *rand.Rand
+	// OnProgress, unless nil, learns that a submission was forwarded, batched, requeued or dropped. It runs inside Handle.
+	OnProgress func(now time.Duration, event timeline.Event, transaction *Transaction)
 }
 
 // Core is not safe for concurrent use. Times are monotonic, from any origin.
@@ -78,9 +81,9 @@ type Core struct {
 
 // New returns a Core that spreads nothing until ValidatorsChanged.
 func New(config Config, now time.Duration) *Core {
-	e := &environment{now: now, chain: newChain(config.Head, now), random: config.Random, cpuShortage: cpuShortage{contention: contention.NewMeter()}, clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
+	e := &environment{now: now, chain: newChain(config.Head, now), random: config.Random, onProgress: config.OnProgress, cpuShortage: cpuShortage{contention: contention.NewMeter()}, clockOrigin: config.FirstSequence - uint64(now.Microseconds())}
 	c := &Core{
-		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
+		environment: e, capacity: newCapacity(e), shares: newShares(e), submissions: newSubmissions(e), forwarder: newForwarder(e), queue: newBatchQueue(e), deferred: newDeferrals(),
 		validation: new(validationQueue), acknowledger: &acknowledger{environment: e}, availability: &availability{environment: e}, subscriptions: &subscriptions{environment: e},
 		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast, certified: make(map[protocol.Hash]bool),
 	}

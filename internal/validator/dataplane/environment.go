@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 )
 
 // never is a deadline that does not come, and distantPast a time before every timeout.
@@ -26,6 +28,14 @@ type environment struct {
 	random   *rand.Rand
 	actions  []Action
 	counters Counters
+	// onProgress is Config.OnProgress.
+	onProgress func(time.Duration, timeline.Event, *Transaction)
+}
+
+func (e *environment) reportProgress(event timeline.Event, s *submission) {
+	if e.onProgress != nil {
+		e.onProgress(e.now, event, s.Transaction)
+	}
 }
 
 func (e *environment) emit(action Action) { e.actions = append(e.actions, action) }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 )
 
@@ -107,6 +108,7 @@ func (f *forwarder) selectBatcher(isUsable func(*peer) bool) *peer {
 func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
 	s.isForwarded, s.wasRequeued = true, false
 	s.forwardCount++
+	f.reportProgress(timeline.Forwarded, s)
 	f.forwarded = append(f.forwarded, forward{submission: s, batcher: batcher, sendTime: f.now, attempt: s.forwardCount})
 	f.counters.ForwardedTransactions++
 	byteCount := forwardLengthBytes + s.ByteCount

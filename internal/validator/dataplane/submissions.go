@@ -1,6 +1,10 @@
 package dataplane
 
-import "time"
+import (
+	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
+)
 
 // submission is a transaction that this validator accepted. It is deferred, queued, forwarded or in one held batch.
 type submission struct {
@@ -14,14 +18,15 @@ type submission struct {
 
 // submissions holds each accepted transaction until it is certified or can take no position.
 type submissions struct {
+	*environment
 	byFingerprint map[uint64]*submission
 	// keyCounts counts the entries of the unbatched ones by key hash. The batch store finds the others.
 	keyCounts  map[uint64]int32
 	entryCount int
 }
 
-func newSubmissions() *submissions {
-	return &submissions{byFingerprint: make(map[uint64]*submission), keyCounts: make(map[uint64]int32)}
+func newSubmissions(e *environment) *submissions {
+	return &submissions{environment: e, byFingerprint: make(map[uint64]*submission), keyCounts: make(map[uint64]int32)}
 }
 
 func (t *submissions) find(fingerprint uint64) *submission { return t.byFingerprint[fingerprint] }
@@ -34,12 +39,20 @@ func (t *submissions) add(now time.Duration, transaction *Transaction) *submissi
 	s := &submission{Transaction: transaction, acceptTime: now}
 	t.byFingerprint[s.Fingerprint] = s
 	t.entryCount += 1 + len(s.FurtherKeyHashes)
-	t.setBatched(s, false)
+	t.updateState(s, false)
 	return s
 }
 
 // setBatched moves s into a held batch, or out of one.
 func (t *submissions) setBatched(s *submission, isBatched bool) {
+	if t.updateState(s, isBatched); isBatched {
+		t.reportProgress(timeline.Batched, s)
+	} else {
+		t.reportProgress(timeline.Requeued, s)
+	}
+}
+
+func (t *submissions) updateState(s *submission, isBatched bool) {
 	s.isForwarded, s.isBatched = false, isBatched
 	t.countKeys(isBatched, s.KeyHash)
 	t.countKeys(isBatched, s.FurtherKeyHashes...)
@@ -47,7 +60,8 @@ func (t *submissions) setBatched(s *submission, isBatched bool) {
 
 func (t *submissions) remove(s *submission) {
 	if !s.isBatched {
-		t.setBatched(s, true)
+		t.updateState(s, true)
+		t.reportProgress(timeline.Dropped, s)
 	}
 	t.entryCount -= 1 + len(s.FurtherKeyHashes)
 	delete(t.byFingerprint, s.Fingerprint)

@@ -21,6 +21,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/validator/site"
+	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -40,6 +41,8 @@ type Config struct {
 	// GetTime returns the time on which validators agree. It is time.Now if nil.
 	GetTime func() time.Time
 	Logger  *slog.Logger
+	// Timeline, unless nil, gets the progress of each submission.
+	Timeline *timeline.Log
 }
 
 // Identity is this node's part in a snapshot.
@@ -118,6 +121,11 @@ func New(config Config) *Pool {
 		FirstSequence: uint64(config.GetTime().UnixMicro()),
 		Head:          p.describeBlock(&protocol.Block{Header: config.Ledger.Head().Header}),
 		Random:        rand.New(rand.NewChaCha8(seed)),
+	}
+	if config.Timeline != nil {
+		coreConfig.OnProgress = func(now time.Duration, event timeline.Event, transaction *dataplane.Transaction) {
+			config.Timeline.RecordTransaction(event, p.startTime.Add(now), transaction.Body)
+		}
 	}
 	for _, batch := range config.Ledger.ListPendingBatches() {
 		coreConfig.Batches = append(coreConfig.Batches, p.describeBatch(batch))

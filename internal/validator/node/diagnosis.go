@@ -53,7 +53,7 @@ func (n *node) probeSilentPeers(isNewStall bool) {
 func (n *node) runMonitor(ctx context.Context) error {
 	var lastLogTime, lastCutOffTime, lastStalledTime, lastClockLogTime time.Time
 	var isCutOff bool
-	var unreachableStake, totalStake uint64
+	var unreachableStake, reachableStake, totalStake uint64
 	resourceLogTimes := make(map[[2]string]time.Time)
 	lastProbeTime, wasStalled, hasQuorum := time.Now(), false, true
 	var unheard unheardDetector
@@ -83,7 +83,7 @@ func (n *node) runMonitor(ctx context.Context) error {
 			n.measureReachability(n.membership.Load(), &reachability)
 			isCutOff = protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake)
 			hasQuorum = protocol.IsStakeQuorum(reachability.ReachableStake, reachability.TotalStake)
-			totalStake = reachability.TotalStake
+			reachableStake, totalStake = reachability.ReachableStake, reachability.TotalStake
 		}
 		if isCutOff {
 			lastCutOffTime = time.Now()
@@ -91,6 +91,7 @@ func (n *node) runMonitor(ctx context.Context) error {
 		n.isCutOff.Store(isCutOff || isStalled && time.Since(lastCutOffTime) < reconnectionDelay)
 		if !hasQuorum {
 			n.reportSilentQuorum(totalStake)
+			n.timeline.RecordLostQuorum(float64(reachableStake) / float64(totalStake))
 		}
 		headAge := n.getConsortiumTime().Sub(time.UnixMilli(int64(n.ledger.Head().Header.Timestamp)))
 		n.isUnheard.Store(unheard.update(time.Now(), headAge, hasQuorum, isStalled))

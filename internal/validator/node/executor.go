@@ -173,6 +173,7 @@ func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, 
 		return fmt.Errorf("commit block %d: %w", height, err)
 	}
 	n.metrics.observeTask("commit", startTime)
+	n.timeline.RecordBlock(height, n.ledger.GetHeadTime())
 	n.options.OnPhase("committed", block.Header.Timestamp)
 	n.pool.OnCommit(&block.Block)
 	n.candidates.releaseUpTo(height)
@@ -189,6 +190,7 @@ func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, 
 // applyCertifiedBlock applies a block that consensus decided.
 func (n *node) applyCertifiedBlock(ctx context.Context, request consensus.ApplyBlock) error {
 	height := request.Block.Header.Height
+	n.timeline.RecordCertificate(height)
 	n.pool.OnCertificate(&request.Block.Block)
 	heightContext := n.candidates.getContext(ctx, height)
 	execution, err := n.obtainExecution(heightContext, request.Hash, &request.Block.Block, request.Holders)

@@ -14,6 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -37,6 +38,7 @@ type replica struct {
 	downloader  *catchup.Downloader
 	sets        *validatorSets
 	metrics     *metrics
+	timeline    *timeline.Log
 	// tasks runs every goroutine. The first error stops the process.
 	tasks *errgroup.Group
 
@@ -129,7 +131,7 @@ func (n *replica) openReplica(ctx context.Context, genesis *protocol.Genesis, us
 	}
 	n.logger, n.network, n.parameters, n.startTime = options.Logger, store.Network(), &genesis.Parameters, time.Now()
 	n.initialStoredHeight, n.contradictedHeight = store.GetStoredHeight(), options.syncHistory.contradictedHeight
-	n.ledger, n.sets, n.metrics = store, newValidatorSets(store), newMetrics(n)
+	n.ledger, n.sets, n.metrics, n.timeline = store, newValidatorSets(store), newMetrics(n), timeline.NewLog()
 
 	listeners, err := n.openListeners()
 	defer closeListeners(listeners)
@@ -186,6 +188,7 @@ func (n *replica) startTasks(parent context.Context, config api.Config, listener
 	config.Ledger, config.Backend, config.Logger, config.WallClock = n.ledger, n.role, n.logger, n.options.WallClock
 	config.FirmRate, config.MonitoringKeys = n.config.FirmRequestsPerSecond, n.config.MonitoringKeys
 	config.Registerer, config.Metrics = n.metrics.registry, n.metrics.newHandler(n.metrics.registry)
+	config.Traces = api.TraceSource{Log: n.timeline, GetTime: n.role.getConsortiumTime, IsObserver: n.config.Observer != nil}
 	memory := readMemoryBudget(n.logger)
 	config.MemoryBytes = memory.getAPIBytes()
 	server, err := api.New(config)

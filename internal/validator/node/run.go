@@ -157,7 +157,7 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 	n.syncer.RaiseTarget(n.initialStoredHeight)
 	n.pool = mempool.New(mempool.Config{
 		Messenger: n.messenger, Fetcher: fetcher, Ledger: n.ledger, GetLag: n.getLagBlocks, GetLinkRate: n.transport.GetSendRate,
-		GetTime: n.getConsortiumTime, Logger: n.logger,
+		GetTime: n.getConsortiumTime, Logger: n.logger, Timeline: n.timeline,
 	})
 	n.batchSource = n.pool
 	if n.options.WrapBatchSource != nil {

@@ -22,6 +22,10 @@
  */
 /** @typedef {{height: number, index: number}} Position */
 /** @typedef {{firm: number, id: string, status: string, result?: string, position?: Position, timestamp_ms?: number, transfer?: Transfer}} TransferRecord */
+/**
+ * @typedef {{accepted_ms?: number, batched_ms?: number, proposed_ms?: number, certified_ms?: number, applied_ms?: number, answered_ms?: number,
+ *   delays?: {cause: string, duration_ms: number, detail: string}[], note?: string}} Trace
+ */
 /** @typedef {{position: Position, transfer: Transfer}} QueuedPayment */
 
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -85,6 +89,9 @@ export const fetchTransfer = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id
 
 /** @type {(firm: number, id: string) => Promise<TransferRecord>} */
 export const fetchEnding = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}/ending?allow_stale=true`);
+
+/** @type {(firm: number, id: string) => Promise<Trace>} */
+export const fetchTrace = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}/trace?allow_stale=true`, 'low');
 
 /** @type {(firm: number, start: {from_height: string} | {cursor: string}) => Promise<{next: string, has_more: boolean, transfers: TransferRecord[]}>} */
 export const fetchRejections = (firm, start) => fetchJSON(`/v1/firms/${firm}/rejections?${new URLSearchParams(start)}&allow_stale=true`, 'low');

@@ -4,6 +4,7 @@ import { createElement, createField, formatShare, getInputValue, renderChildren 
 import { formatMoney } from './funds.js';
 import { Source } from './model.js';
 import { Search } from './search.js';
+import { describeTrace } from './trace.js';
 
 /** @import { Round, Status, Transfer, TransferRecord } from './api.js' */
 /** @import { Field } from './dom.js' */
@@ -102,6 +103,7 @@ async function describePayment({ latest: record, earlierAttempts, ending, isUnli
   const fields = [[position && !transfer ? 'Operation' : 'Transfer', `${firm}/${id}`], ['Status', status]];
   if (position) fields.push(['Position', formatPosition(record)]);
   if (timeMs) fields.push(['Time', new Date(timeMs).toISOString()]);
+  fields.push(...(await describeTrace(record)));
   if (ending) fields.push(...describeEnding(ending, exponents));
   if (isUnlinked) fields.push(['Other attempts', "This is a resubmission, and a later one may have settled. Look up the message's UETR or TxId."]);
   for (const attempt of earlierAttempts) fields.push(['Earlier attempt', `${firm}/${attempt.id} at ${formatPosition(attempt)}, ${formatStatus(attempt)}`]);

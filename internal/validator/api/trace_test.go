@@ -1,0 +1,27 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/client/wire"
+)
+
+// The fixture never records a block, like a validator whose commit has shown the head and has not returned yet.
+func TestTraceHasTheTimeOfTheHeadAndIsOnlyForThePayer(t *testing.T) {
+	f := newFixture(t)
+	transaction := f.sign(farExpiry, f.newTransfer(1))
+	path := "/v1/transfers/0/" + transaction.Transfers[0].ID.String()
+	expectEqual(t, "status before the submission", decodeReply[wire.Trace](f, f.get(path+"/trace")).Status, wire.StatusUnknown)
+	f.post("", transaction)
+	expectEqual(t, "status after the submission", decodeReply[wire.Trace](f, f.get(path+"/trace")).Status, wire.StatusPending)
+	f.commitBlock(f.takeQueue(1)...)
+	f.post("", transaction)
+	if trace := decodeReply[wire.Trace](f, f.get(path+"/trace")); trace.Accepted == 0 || trace.Applied < trace.Accepted || trace.Answered < trace.Applied {
+		t.Errorf("the trace is %+v, expected an acceptance, an application and an answer, in that order", trace)
+	}
+	payee := f.connectTLS(f.secrets.Firms[transaction.Transfers[0].Credit.Firm()].Access)
+	expectEqual(t, "status of the payee's read of the record", f.request(payee, path, nil).status, http.StatusOK)
+	f.expectProblem(f.request(payee, path+"/trace", nil), client.CodeForbidden)
+}

@@ -1,0 +1,30 @@
+// Shows when a transfer passed each stage at this validator, and the causes of a long wait.
+import { describeError, fetchTrace, hasCode } from './api.js';
+
+/** @import { Trace, TransferRecord } from './api.js' */
+/** @import { Field } from './dom.js' */
+
+/** @type {(trace: Trace) => Field[]} */
+function listFields(trace) {
+  const stages = Object.entries({
+    Accepted: trace.accepted_ms, Batched: trace.batched_ms, Proposed: trace.proposed_ms, Certified: trace.certified_ms, Applied: trace.applied_ms, Answered: trace.answered_ms,
+  });
+  const firstMs = stages.find(([, timeMs]) => timeMs)?.[1] ?? 0;
+  /** @type {Field[]} */
+  const fields = [];
+  for (const [label, timeMs] of stages) {
+    if (timeMs) fields.push([label, `${new Date(timeMs).toISOString()} (${timeMs < firstMs ? '' : '+'}${((timeMs - firstMs) / 1000).toFixed(3)} s)`]);
+  }
+  for (const delay of trace.delays ?? []) fields.push(['Delay', `${delay.cause}, ${(delay.duration_ms / 1000).toFixed(1)} s: ${delay.detail}`]);
+  if (trace.note) fields.push(['Trace', trace.note]);
+  return fields;
+}
+
+/** The payee gets no fields. A failure does not hide the record. @type {(record: TransferRecord) => Promise<Field[]>} */
+export async function describeTrace({ firm, id }) {
+  try {
+    return listFields(await fetchTrace(firm, id));
+  } catch (error) {
+    return hasCode(error, 'forbidden') ? [] : [['Trace', describeError(error)]];
+  }
+}
