@@ -25,6 +25,8 @@ const (
 	maxQueriesPerSample = 4
 	// An urgent sample asks minSampleSize validators, and about recent batches one for each bytesPerQuery that arrive between two samples.
 	minSampleSize, bytesPerQuery = 2, 48 << 10
+	// Queries go by stake. Urgent samples are spaced so that the validator with the most gets one in minQueryGap.
+	minQueryGap = 2 * time.Millisecond
 )
 
 // evidence is what is known of how widely a batch is held. Only availability changes it.
@@ -129,14 +131,19 @@ func (a *availability) sampleBatches(batches []*heldBatch, repairTime time.Durat
 		case a.isQuorum(a.self.validator.Stake):
 			held.listableTime = min(held.listableTime, a.now)
 		default:
-			due, isUrgent = append(due, held), isUrgent || held.isInDoubt()
+			due, isUrgent = append(due, held), isUrgent || held.isInDoubt() || held.listableTime == never
 		}
 	}
 	// Queries that follow the load add about 5% to the packets, which even a contended CPU can afford.
 	sampleSize := min(int(a.arrivedBytes.getRate(a.now)*busyMaintenanceInterval.Seconds()/bytesPerQuery), minAnswerCount)
 	mayHurry := isUrgent && (sampleSize >= minSampleSize || !a.contention.IsContended())
-	if len(due) == 0 || !mayHurry && a.now-a.sampleTime < slowQueryInterval {
-		return false
+	interval := slowQueryInterval
+	if mayHurry {
+		queryCount := float64(max(sampleSize, minSampleSize)*len(a.current)) * float64(a.maxStake) / float64(a.totalStake)
+		interval = min(interval, scaleDuration(minQueryGap, queryCount))
+	}
+	if len(due) == 0 || interval > busyMaintenanceInterval && a.now-a.sampleTime < interval {
+		return mayHurry
 	}
 	a.sampleTime = a.now
 	if len(due) > maxQueriesPerSample*maxListedPrefixes {
@@ -149,7 +156,7 @@ func (a *availability) sampleBatches(batches []*heldBatch, repairTime time.Durat
 	}
 	a.sendQueries(due)
 	// Each answer about an older batch is another chance to confirm one that only a minority holds.
-	recent := slices.DeleteFunc(slices.Clone(due), func(held *heldBatch) bool { return a.now-held.arrivalTime > repairTime/2 })
+	recent := slices.DeleteFunc(slices.Clone(due), func(held *heldBatch) bool { return a.now-held.arrivalTime > max(repairTime/2, 2*interval) })
 	for range sampleSize - minSampleSize {
 		a.sendQueries(recent)
 	}
@@ -163,7 +170,7 @@ func (a *availability) sendQueries(batches []*heldBatch) {
 		message := &AvailabilityQuery{Nonce: a.lastNonce, HashPrefixes: make([]uint64, len(part))}
 		for index, held := range part {
 			message.HashPrefixes[index], held.queryTime = GetHashPrefix(held.hash), a.now
-			if held.isConfirmed() {
+			if held.isConfirmed() && held.listableTime != never {
 				held.queryTime += slowQueryInterval
 			}
 		}
@@ -210,10 +217,12 @@ func (a *availability) recordAnswers(q *query, reply *AvailabilityReply) {
 			held.answers |= 1
 		}
 		switch {
-		case held.isConfirmed():
-			held.listableTime = min(held.listableTime, a.now)
 		case held.isRefuted():
 			held.listableTime = never
+		case held.answerCount < 2*minAnswerCount && a.isDistrusted(held.sender):
+			// It can send so many batches that a few answers would confirm some by chance.
+		case held.isConfirmed():
+			held.listableTime = min(held.listableTime, a.now)
 		case held.computeMargin() >= decisiveMargin:
 			held.listableTime = min(held.listableTime, a.now+a.repairTime)
 		}

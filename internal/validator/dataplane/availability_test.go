@@ -145,3 +145,32 @@ func TestHighLoadConfirmsABatchWithOneSampleEvenOnAContendedCPU(t *testing.T) {
 		}
 	}
 }
+
+func TestUrgentSamplesDoNotFloodTheValidatorWithTheMostStake(t *testing.T) {
+	const validatorCount, stakeFactor = 2000, 15
+	a := &availability{environment: newTestEnvironment(validatorCount, 1)}
+	a.maxStake *= stakeFactor
+	queryCount := 0
+	for range time.Second / busyMaintenanceInterval {
+		a.now += busyMaintenanceInterval
+		a.addBatch(&heldBatch{byteCount: 4 << 20}, never, 0)
+		a.sampleBatches([]*heldBatch{newSampledBatch(a, never)}, testRepairTime)
+		queries, _ := takeMessages[*AvailabilityQuery](a.environment)
+		queryCount += len(queries)
+	}
+	if count, limit := queryCount*stakeFactor, int(time.Second/minQueryGap); count > limit || count < limit/2 {
+		t.Errorf("a validator with %d times the mean stake gets %d queries a second, expected almost %d", stakeFactor, count, limit)
+	}
+}
+
+func TestBatchOfADistrustedSenderNeedsTwiceTheAnswers(t *testing.T) {
+	a := &availability{environment: newTestEnvironment(100, 1)}
+	a.distrustSender(a.findPeer(1))
+	held := newSampledBatch(a, a.now)
+	for !a.isListable(a.now, held) && a.now < testRepairTime {
+		runSamples(a, held, busyMaintenanceInterval, 100, 100)
+	}
+	if !a.isListable(a.now, held) || held.answerCount != 2*minAnswerCount {
+		t.Errorf("it is listable from %v with %d answers, expected %d", held.listableTime, held.answerCount, 2*minAnswerCount)
+	}
+}

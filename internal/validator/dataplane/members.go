@@ -43,10 +43,10 @@ type members struct {
 	// self is nil while this node is not in the snapshot.
 	self *peer
 	// current is in snapshot order, and cumulativeStakes is parallel to it.
-	current          []*peer
-	cumulativeStakes []uint64
-	totalStake       uint64
-	firmCount        int
+	current              []*peer
+	cumulativeStakes     []uint64
+	totalStake, maxStake uint64
+	firmCount            int
 
 	peers table[protocol.ValidatorID, peer]
 	firms table[protocol.FirmID, firm]
@@ -57,13 +57,13 @@ func (m *members) setSnapshot(event ValidatorsChanged) {
 		p.validator, p.firm.validators = nil, nil
 	}
 	stakes := event.Snapshot.SumFirmStakes()
-	m.self, m.current, m.cumulativeStakes, m.totalStake, m.firmCount = nil, nil, nil, 0, len(stakes)
+	m.self, m.current, m.cumulativeStakes, m.totalStake, m.maxStake, m.firmCount = nil, nil, nil, 0, 0, len(stakes)
 	for index := range event.Snapshot.Validators {
 		validator := &event.Snapshot.Validators[index]
 		p := m.peers.obtain(validator.ID)
 		p.id, p.validator, p.firm = validator.ID, validator, m.firms.obtain(validator.Firm)
 		p.firm.id, p.firm.validators = validator.Firm, append(p.firm.validators, p)
-		m.totalStake += validator.Stake
+		m.totalStake, m.maxStake = m.totalStake+validator.Stake, max(m.maxStake, validator.Stake)
 		m.current, m.cumulativeStakes = append(m.current, p), append(m.cumulativeStakes, m.totalStake)
 	}
 	for id, stake := range stakes {
