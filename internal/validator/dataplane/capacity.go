@@ -139,7 +139,8 @@ func (c *capacity) recordReport(baseDelay time.Duration) { c.reportedDelay = bas
 func (c *capacity) recordQuorumDelay(delay time.Duration) {
 	c.latestDelay, c.latestDelayTime = delay, c.now
 	sample := min(delay, c.getBaseDelay())
-	if c.isCalm() {
+	// A backlog that leaves this much of the capacity unused has another cause than a queue.
+	if c.isCalm() || c.getRate() > resumeHeadroom*c.getLoad() {
 		sample = min(delay, maxBaseDelay)
 	}
 	if c.ownDelay == 0 {

@@ -142,3 +142,18 @@ func TestSurgeEndsAfterTwoCalmTurns(t *testing.T) {
 		}
 	}
 }
+
+func TestBaseDelayRisesDuringABacklogOnlyWhileTheCapacityIsUnused(t *testing.T) {
+	const delay = testBaseDelay + queueTarget*9/10
+	for load, expected := range map[float64]time.Duration{10e6: delay, 30e6: testBaseDelay} {
+		c := newCalmCapacity()
+		c.bytesPerSecond, c.hasBacklog = 30e6, true
+		for range recentBlockCount {
+			c.observeLoad(load, delay, backlogWithoutLoss)
+			c.recordTurn()
+		}
+		if c.getBaseDelay() != expected {
+			t.Errorf("a load of %.0f gave a base delay of %v, expected %v", load, c.getBaseDelay(), expected)
+		}
+	}
+}
