@@ -35,6 +35,7 @@ func (e *environment) computeMaxForwardRate() float64 {
 type forwarder struct {
 	*environment
 	submitted meter
+	isFilling bool
 	window    forwardWindow
 	// forwarded is in send order. An element whose submission is no longer forwarded is dropped lazily.
 	forwarded []forward
@@ -69,9 +70,11 @@ func newForwarder(e *environment) *forwarder {
 	return &forwarder{environment: e, window: forwardWindow{environment: e, sizeBytes: maxForwardWindowBytes}, lastFlushTime: distantPast}
 }
 
-// fillsBatches reports a rate of submissions at which this validator batches them itself.
-func (f *forwarder) fillsBatches() bool {
-	return f.submitted.getRate(f.now) > f.computeMaxForwardRate()
+// fillsBatches reports a rate of submissions at which this validator batches them itself, or a backlog that such a rate has
+// left. Refusals lower the rate, and forwards would drain that backlog too slowly to end them.
+func (f *forwarder) fillsBatches(hasBacklog bool) bool {
+	f.isFilling = f.isFilling && hasBacklog || f.submitted.getRate(f.now) > f.computeMaxForwardRate()
+	return f.isFilling
 }
 
 // hasAttemptsLeft reports whether s may be forwarded again.

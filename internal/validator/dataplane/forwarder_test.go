@@ -89,3 +89,33 @@ func TestForwardsShareDatagramsAndCopiesDoNot(t *testing.T) {
 		t.Errorf("the flushes sent %v datagrams, expected two flushes of two", counts)
 	}
 }
+
+func TestFallbackBatchesTheBacklogOfAnotherFirmAfterItsRateHasFallen(t *testing.T) {
+	c := newTestCore(128, 1)
+	for proposer := range protocol.ValidatorID(3) {
+		c.applyTestBlock(1 + proposer)
+	}
+	for fingerprint := range uint64(4000) {
+		c.handleSubmission(newTestTransaction(fingerprint, 7, 500))
+	}
+	c.forwarder.submitted = meter{}
+	if c.routeQueue(); !c.isSender {
+		t.Errorf("a backlog of %d bytes is forwarded, expected batches of this validator", c.queue.getByteCount())
+	}
+}
+
+func TestDeadlineOfAForwardFollowsASpreadAboveTheBaseDelay(t *testing.T) {
+	for spread, expectedCount := range map[time.Duration]uint64{0: 1, 600 * time.Millisecond: 0} {
+		c := newTestCore(128, 1)
+		for proposer := range protocol.ValidatorID(3) {
+			c.applyTestBlock(1 + proposer)
+		}
+		c.capacity.baseDelays.Add(100 * time.Millisecond)
+		c.reception.conditions.spread = spread
+		c.handleSubmission(newTestTransaction(1, 0, 500))
+		c.now += 800 * time.Millisecond
+		if c.maintainRouting(); c.counters.RetriedTransactions != expectedCount {
+			t.Errorf("a spread of %v gave %d retries, expected %d", spread, c.counters.RetriedTransactions, expectedCount)
+		}
+	}
+}

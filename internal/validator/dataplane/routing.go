@@ -81,7 +81,7 @@ func (c *Core) routeQueue() {
 		return
 	}
 	// Other firms' bytes may be copies, of which hundreds of validators have as many.
-	c.isSender = c.queue.hasForwards() || c.queue.hasLostBatch() || c.forwarder.fillsBatches() || c.countFirmBytes(c.self.firm.id) >= minBatchBytes
+	c.isSender = c.forwarder.fillsBatches(c.queue.getByteCount() >= minBatchBytes) || c.queue.hasForwards() || c.queue.hasLostBatch() || c.countFirmBytes(c.self.firm.id) >= minBatchBytes
 	if c.isSender || c.chain.isBlockOverdue(c.now) {
 		return
 	}
@@ -127,6 +127,10 @@ func (c *Core) handleForward(sender *peer, forward *Forward) {
 func (c *Core) maintainRouting() {
 	// A forward takes three hops and a batch interval. The batcher drops one that would come too late.
 	baseDelay := c.stretchTimeout(c.capacity.getBaseDelay())
+	if !c.chain.isRecovering(c.now) {
+		// The spread follows a higher load at once, and the base delay only after five turns. A drain doubles the timeout instead.
+		baseDelay = max(baseDelay, c.reception.conditions.spread)
+	}
 	usualTime := baseDelay*4/3 + c.stretchTimeout(c.computeBatchInterval()+queueTarget/2)
 	timeout := usualTime
 	if c.isCongested() {
