@@ -3,7 +3,7 @@ package timerslack
 /*
 #include <sys/prctl.h>
 
-enum { min_slack_nanoseconds = 500000 };
+enum { min_slack_nanoseconds = 2000000 };
 
 // A thread inherits its slack, and only a privileged process may change that of another. So this runs before the Go runtime starts any.
 __attribute__((constructor)) static void raise_timer_slack(void) {
