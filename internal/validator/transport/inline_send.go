@@ -14,6 +14,13 @@ func (t *Transport) requestSend() {
 	}
 }
 
+// expediteConsensus follows a caller's message, which on Consensus does not wait for the receive goroutine: that may be preempted.
+func (t *Transport) expediteConsensus(channel Channel) {
+	if channel == Consensus && t.hasDeferredWake {
+		signalWake(t.wakeSender)
+	}
+}
+
 // deferSenderWakes lasts until the end of sendInline.
 func (t *Transport) deferSenderWakes() {
 	t.mutex.Lock()

@@ -33,7 +33,7 @@ func (m *manualTransport) expectInlineSend(t *testing.T, send func(), expectedCo
 func TestReceiverSendsRepliesAndHeldDataItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sender := newDenseSender(t)
-		sender.expectInlineSend(t, func() { sender.Send(Consensus, 2, []byte("reply")) }, 1, false)
+		sender.expectInlineSend(t, func() { sender.Send(Fetch, 2, []byte("reply")) }, 1, false)
 		sender.expectInlineSend(t, func() { sender.Send(Data, 1, []byte("shard")) }, 0, false)
 		time.Sleep(holdInterval)
 		sender.expectInlineSend(t, func() {}, 1, false)
@@ -45,12 +45,29 @@ func TestReceiverWakesTheSenderForABacklogOrWhileThatWrites(t *testing.T) {
 		const inlinePacketCount = maxInlineBatches * writeBatchPackets
 		sender := newDenseSender(t)
 		writer := <-sender.idleWriter
-		sender.expectInlineSend(t, func() { sender.Send(Consensus, 2, []byte("reply")) }, 0, true)
+		sender.expectInlineSend(t, func() { sender.Send(Fetch, 2, []byte("reply")) }, 0, true)
 		sender.idleWriter <- writer
 		sender.expectInlineSend(t, func() {
 			for range inlinePacketCount + 1 {
 				sender.Send(Data, 3, make([]byte, MaxPayload))
 			}
 		}, inlinePacketCount, true)
+	})
+}
+
+func TestVoteDoesNotWaitForTheReceiver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, send := range map[string]func(sender *manualTransport, vote []byte){
+			"Send":                  func(sender *manualTransport, vote []byte) { sender.Send(Consensus, 2, vote) },
+			"Broadcast":             func(sender *manualTransport, vote []byte) { sender.Broadcast(Consensus, vote) },
+			"BroadcastThroughSites": func(sender *manualTransport, vote []byte) { sender.BroadcastThroughSites(vote, SiteBroadcast{}) },
+		} {
+			sender := newDenseSender(t)
+			sender.wakeSender = make(chan struct{}, 1)
+			sender.deferSenderWakes()
+			if send(sender, []byte("vote")); len(sender.wakeSender) == 0 {
+				t.Errorf("%s did not wake the sender", name)
+			}
+		}
 	})
 }

@@ -92,6 +92,7 @@ func (t *Transport) BroadcastThroughSites(message []byte, options SiteBroadcast)
 	if !options.IsShuffled {
 		t.scheduler.FinishBroadcast(Consensus)
 	}
+	t.expediteConsensus(Consensus)
 }
 
 func (t *Transport) isSibling(p *peer) bool { return slices.Contains(t.siblingIDs, p.id) }

@@ -229,6 +229,7 @@ func (t *Transport) Multicast(channel Channel, to []protocol.ValidatorID, messag
 			t.scheduler.ExpediteMulticast(channel, p, len(to))
 		}
 	}
+	t.expediteConsensus(channel)
 }
 
 // Broadcast is Send for every peer, by descending stake. Seats and quorums follow stake, so a round need
@@ -242,6 +243,7 @@ func (t *Transport) Broadcast(channel Channel, message []byte) {
 		t.enqueueMessage(channel, p, queued)
 	}
 	t.scheduler.FinishBroadcast(channel)
+	t.expediteConsensus(channel)
 }
 
 // GetQueuedBytes returns the size of the messages that wait on channel for peers with a session.
