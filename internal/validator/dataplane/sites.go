@@ -53,6 +53,9 @@ type sites struct {
 	heartbeatTime      time.Duration
 	// routesTime is distantPast after a change that the next shard must follow.
 	routesTime time.Duration
+	// groups is as of groupsTime, which follows the same rule.
+	groups     []site.Group
+	groupsTime time.Duration
 }
 
 func newSites(e *environment, subscriptions *subscriptions, relays *relaySelector) *sites {
@@ -111,7 +114,7 @@ func (s *sites) updatePeers() {
 	s.invalidateRoutes()
 }
 
-func (s *sites) invalidateRoutes() { s.routesTime = distantPast }
+func (s *sites) invalidateRoutes() { s.routesTime, s.groupsTime = distantPast, distantPast }
 
 func (s *sites) isSibling(other *peer) bool {
 	return s.self != nil && s.router.AreSiblings(s.self.id, other.id)
@@ -221,8 +224,13 @@ func (s *sites) maintain() {
 	}
 }
 
-// ListSiteGroups is site.Router.ListGroups.
-func (c *Core) ListSiteGroups() []site.Group { return c.sites.router.ListGroups(c.now) }
+// ListSiteGroups is site.Router.ListGroups, as current as the routes of shards. The caller must not modify the result.
+func (c *Core) ListSiteGroups() []site.Group {
+	if s := c.sites; c.now-s.groupsTime >= routeLifetime {
+		s.groups, s.groupsTime = s.router.ListGroups(c.now), c.now
+	}
+	return c.sites.groups
+}
 
 // SiteStatistics describe this validator's site.
 type SiteStatistics struct {

@@ -27,6 +27,8 @@ type siteTracker struct {
 	membership *membership
 	// slowCheckCounts has the siblings.
 	slowCheckCounts map[protocol.ValidatorID]int
+	// remoteSites are those that the transport has.
+	remoteSites []transport.Site
 }
 
 // runSites gives the data plane, the transport and catch-up the sites that the peers announce, until ctx ends.
@@ -110,7 +112,11 @@ func (t *siteTracker) updateRemoteSites() {
 	for _, group := range t.pool.ListSiteGroups() {
 		sites = append(sites, transport.Site(group))
 	}
-	if hadSites := t.hasRemoteSites.Swap(len(sites) > 0); hadSites || len(sites) > 0 {
+	if !slices.EqualFunc(sites, t.remoteSites, func(a, b transport.Site) bool {
+		return slices.Equal(a.Members, b.Members) && slices.Equal(a.Distributors, b.Distributors)
+	}) {
+		t.remoteSites = sites
 		t.transport.SetRemoteSites(sites)
+		t.hasRemoteSites.Store(len(sites) > 0)
 	}
 }
