@@ -1,8 +1,10 @@
 package signers
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -10,10 +12,16 @@ import (
 	"time"
 
 	"github.com/miekg/pkcs11"
+	"golang.org/x/sync/semaphore"
 )
 
-// minResetInterval limits the load on a token that keeps failing.
-const minResetInterval = time.Second
+const (
+	// minResetInterval limits the load on a token that keeps failing.
+	minResetInterval = time.Second
+	// resetTimeout bounds a reset's wait for the running calls, which delays all new ones.
+	resetTimeout    = signingTimeout / 5
+	exclusiveWeight = math.MaxInt64
+)
 
 // ErrPINRejected reports a login that must not be repeated, because that could lock the token.
 var ErrPINRejected = errors.New("the PIN is not accepted")
@@ -42,8 +50,8 @@ type library interface {
 type module struct {
 	library
 
-	// stateMutex is held for reading during each use of a session, and for writing by reset.
-	stateMutex sync.RWMutex
+	// stateLock is a read-write lock with a timeout. Each use of a session holds a weight of 1, and reset holds exclusiveWeight.
+	stateLock *semaphore.Weighted
 	// generation counts the resets, each of which invalidates all sessions.
 	generation        uint64
 	resetTime         time.Time
@@ -81,14 +89,24 @@ func loadModule(uri *keyURI) (*module, error) {
 }
 
 func newModule(loaded library) *module {
-	return &module{library: loaded, initializationErr: loaded.Initialize(), rejectedLogins: make(map[credential]error)}
+	return &module{
+		library: loaded, stateLock: semaphore.NewWeighted(exclusiveWeight),
+		initializationErr: loaded.Initialize(), rejectedLogins: make(map[credential]error),
+	}
 }
 
+func (m *module) lockShared()   { _ = m.stateLock.Acquire(context.Background(), 1) } // Only a context's end is an error.
+func (m *module) unlockShared() { m.stateLock.Release(1) }
+
 // reset initializes the module again, unless that has happened since failedGeneration or within minResetInterval. Many modules
-// find a restarted token only then.
+// find a restarted token only then. C_Finalize is undefined during another call, so reset does nothing if one outlasts resetTimeout.
 func (m *module) reset(failedGeneration uint64) {
-	m.stateMutex.Lock()
-	defer m.stateMutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
+	defer cancel()
+	if m.stateLock.Acquire(ctx, exclusiveWeight) != nil {
+		return
+	}
+	defer m.stateLock.Release(exclusiveWeight)
 	if m.generation == failedGeneration && time.Since(m.resetTime) >= minResetInterval {
 		_ = m.Finalize() // It fails if the module has lost its state already.
 		m.initializationErr = m.Initialize()

@@ -31,7 +31,7 @@ var (
 
 var classNames = map[uint]string{pkcs11.CKO_PRIVATE_KEY: "private key", pkcs11.CKO_PUBLIC_KEY: "public key"}
 
-// session is not safe for concurrent use. Its methods require module.stateMutex.
+// session is not safe for concurrent use. Its methods require module.lockShared.
 type session struct {
 	module     *module
 	uri        *keyURI
@@ -243,8 +243,8 @@ func runInSession(uri *keyURI, flags uint, needsLogin bool, run func(*session) (
 	if err != nil {
 		return protocol.PublicKey{}, uri.wrapError(err)
 	}
-	m.stateMutex.RLock()
-	defer m.stateMutex.RUnlock()
+	m.lockShared()
+	defer m.unlockShared()
 	opened, err := m.openSession(uri, flags, needsLogin)
 	if err != nil {
 		return protocol.PublicKey{}, uri.wrapError(err)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -172,6 +173,7 @@ func TestRedactPINKeepsTheRestOfAMessage(t *testing.T) {
 		`invalid argument "pkcs11:?pin-value=7: 3\" 5" for "--new": "x"`: `invalid argument "pkcs11:?pin-value=REDACTED" for "--new": "x"`,
 		`"pkcs11:id=1;pin=7351?a=b" or "pkcs11:?pin_value:7351"`:         `"pkcs11:id=1;pin=REDACTED" or "pkcs11:?pin_value:REDACTED"`,
 		"pkcs11:object=pin?pin-source=/pin: failed":                      "pkcs11:object=pin?pin-source=/pin: failed",
+		`"pkcs11:pin=7: 3" or pkcs11:pin=7351`:                           `"pkcs11:pin=REDACTED" or pkcs11:pin=REDACTED`,
 		"pkcs11:?PIN-value=7351":                                         "pkcs11:?PIN-value=REDACTED",
 	} {
 		if actual := RedactPIN(message); actual != expected {
@@ -294,6 +296,27 @@ func TestUnresponsiveTokenTimesOut(t *testing.T) {
 		}
 		close(resumed)
 		f.checkSignature(signer)
+		synctest.Wait()
+	})
+}
+
+func TestCallThatNeverReturnsBlocksOnlyItsSession(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		signer, resumed := require.Value(Open(f.uri)), make(chan struct{})
+		var callCount atomic.Int32
+		f.library.alterSignature = func(signature []byte) {
+			switch callCount.Add(1) {
+			case 1:
+				<-resumed
+			case 2:
+				signature[0] ^= 1
+			}
+		}
+		f.checkSigningFailure(signer, "has not signed within 10s")
+		for range 2 * maxSessionCount {
+			f.checkSignature(signer)
+		}
+		close(resumed)
 		synctest.Wait()
 	})
 }

@@ -47,8 +47,8 @@ func openTokenSigner(uri *keyURI) (crypto.Signer, error) {
 }
 
 func (m *module) openSigner(uri *keyURI) (*tokenSigner, error) {
-	m.stateMutex.RLock()
-	defer m.stateMutex.RUnlock()
+	m.lockShared()
+	defer m.unlockShared()
 	_, token, err := m.findToken(uri)
 	if err != nil {
 		return nil, err
@@ -122,8 +122,8 @@ func (s *tokenSigner) signWithRetry(used **session, message []byte) ([]byte, err
 // signInSession opens *used if necessary, and sets it to nil after a failure.
 func (s *tokenSigner) signInSession(used **session, message []byte) (signature []byte, generation uint64, err error) {
 	m := s.module
-	m.stateMutex.RLock()
-	defer m.stateMutex.RUnlock()
+	m.lockShared()
+	defer m.unlockShared()
 	// The handle of an earlier generation may now belong to another session, so it is not closed.
 	if *used == nil || (*used).generation != m.generation {
 		if *used, err = m.openSigningSession(s.uri); err != nil {

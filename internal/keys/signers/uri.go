@@ -28,8 +28,8 @@ var (
 	queryAttributes = []string{"module-path", "module-name", "pin-source", "pin-value"}
 	// These match pin-value and its misspellings, but not pin-source. A match ends with the quotation of its URI, or else at a separator
 	// of an error message, so it covers a PIN with characters that lack their percent-encoding.
-	quotedPINPattern = regexp.MustCompile(`(?i)("\s*pkcs11:[^"]*?[?&;]pin(?:.?value)?[=:])(?:\\.|[^"\\])*"`)
-	pinPattern       = regexp.MustCompile(`(?im)(pin.?value[=:]|[?&;]pin=).*?(" |: |"?$)`)
+	quotedPINPattern = regexp.MustCompile(`(?i)("\s*pkcs11:(?:[^"]*?[?&;])??pin(?:.?value)?[=:])(?:\\.|[^"\\])*"`)
+	pinPattern       = regexp.MustCompile(`(?im)(pin.?value[=:]|[?&;:]pin=).*?(" |: |"?$)`)
 )
 
 // RedactPIN removes the PIN of each URI in text, such as a message that quotes a command's argument.
