@@ -96,6 +96,7 @@ func TestRecallsAreRefusedOrAnsweredByAReturn(t *testing.T) {
 	n.requireOutput(`accepted  "returned today"  payment `+formatUETR(2)+", settled, 0.01 USD (1 minor units); returned 0.01 USD", "recall list --devnet net --firm 0")
 	n.requireOutput("a message from firm 1 to firm 0", "transfer get --devnet net --firm 1 %s", id)
 	n.run("transfer receipt --devnet net --firm 1 --out message.json %s", id)
+	n.requireOutput("result      delivered", "verify receipt --devnet net message.json")
 	n.requireOutput("moves no money", "verify receipt --devnet net message.json")
 	n.requireConnectorResponse(1, "/v1/iso20022/camt.052?account=F1-0", "", "<Ntry>", 3)
 	n.run("audit export --devnet net --out ledger.export")
