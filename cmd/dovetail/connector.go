@@ -16,8 +16,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -27,7 +27,7 @@ type connectorFlags struct {
 	firm         protocol.FirmID
 	fallbackURLs []string
 	config       connector.Config
-	listen       api.ListenConfig
+	listen       httplistener.Config
 }
 
 func newConnectorCommand() *cobra.Command {

@@ -16,9 +16,9 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 )
 
 // serveWithoutLedger serves a connector with a budget of limit bytes on loopback, and returns its address.
@@ -31,7 +31,7 @@ func serveWithoutLedger(t *testing.T, limit int) string {
 		Client: client.Config{URLs: []string{"http://127.0.0.1"}, HTTPClient: unreachable}, TokenFile: tokenFile, EncryptionKeyDirectory: directory,
 	}))
 	served.budget.Limit = limit
-	listener := require.Value(Listen(api.ListenConfig{Address: "127.0.0.1:0"}))
+	listener := require.Value(Listen(httplistener.Config{Address: "127.0.0.1:0"}))
 	done := make(chan error)
 	go func() { done <- served.Serve(t.Context(), listener) }()
 	t.Cleanup(func() {

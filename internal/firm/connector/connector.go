@@ -36,8 +36,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/telemetry"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/internal/firm/h2server"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/logqueue"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -189,7 +189,7 @@ func (c *Connector) close() error {
 
 // Listen opens a listener. Without TLS it refuses any address but loopback, because tokens and customer data
 // would cross the network in the clear.
-func Listen(config api.ListenConfig) (*api.Listener, error) {
+func Listen(config httplistener.Config) (*httplistener.Listener, error) {
 	address, err := net.ResolveTCPAddr("tcp", config.Address)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -197,12 +197,12 @@ func Listen(config api.ListenConfig) (*api.Listener, error) {
 	if !address.IP.IsLoopback() && config.TLSCertificateFile == "" {
 		return nil, fmt.Errorf("--listen is %q, which is not a loopback address, so it requires --tls-certificate and --tls-key", config.Address)
 	}
-	return api.Listen(config)
+	return httplistener.Listen(config)
 }
 
 // Serve serves listener until ctx ends, and closes it. The payments that are open then get shutdownTimeout to
 // finish, and are answered as pending after that. A Connector serves once.
-func (c *Connector) Serve(ctx context.Context, listener *api.Listener) (err error) {
+func (c *Connector) Serve(ctx context.Context, listener *httplistener.Listener) (err error) {
 	defer func() { err = errors.Join(err, c.close()) }()
 	server := &http.Server{
 		Handler:     c.newHandler(),

@@ -16,8 +16,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/amounts"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/money"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -53,7 +53,7 @@ type monitor struct {
 
 	health atomic.Pointer[health]
 	// listener is set once the connector serves.
-	listener atomic.Pointer[api.Listener]
+	listener atomic.Pointer[httplistener.Listener]
 }
 
 func newMonitor(config *Config) (_ *monitor, err error) {

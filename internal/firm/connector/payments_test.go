@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -190,7 +190,7 @@ func TestCallersNeedAToken(t *testing.T) {
 
 func TestNetworkAddressNeedsTLS(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		if _, err := Listen(api.ListenConfig{Address: address}); err == nil || !strings.Contains(err.Error(), "--tls-certificate") {
+		if _, err := Listen(httplistener.Config{Address: address}); err == nil || !strings.Contains(err.Error(), "--tls-certificate") {
 			t.Errorf("listening on %q gives %v, expected a demand for TLS", address, err)
 		}
 	}

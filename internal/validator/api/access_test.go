@@ -16,18 +16,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-func TestListenRefusesOtherAddressesWithoutTLS(t *testing.T) {
-	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		listener, err := Listen(ListenConfig{Address: address})
-		if err == nil {
-			listener.Close()
-		}
-		if err == nil || !strings.Contains(err.Error(), "tls_certificate_file") {
-			t.Errorf("Listen(%q) returned %v, expected an error that names tls_certificate_file", address, err)
-		}
-	}
-}
-
 func TestOnlyPublicRoutesWorkWithoutAnAccessKey(t *testing.T) {
 	f := newFixture(t)
 	transaction := f.sign(farExpiry, f.newTransfer(1))

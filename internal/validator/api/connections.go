@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -130,7 +131,7 @@ func (t *connectionTable) limitMemory(byteCount int) {
 
 // meteredListener adds each connection to a table. It does the TLS itself, so that net/http gets a meteredSocket.
 type meteredListener struct {
-	*Listener
+	*httplistener.Listener
 	table *connectionTable
 }
 
@@ -139,7 +140,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.table.addConnection(accepted, l.tlsConfig).plaintext, nil
+	return l.table.addConnection(accepted, l.GetTLSConfig()).plaintext, nil
 }
 
 // configureServer sets up server for the results of wrapListener.
@@ -160,7 +161,7 @@ func (t *connectionTable) configureServer(server *http.Server) {
 	}
 }
 
-func (t *connectionTable) wrapListener(listener *Listener) net.Listener {
+func (t *connectionTable) wrapListener(listener *httplistener.Listener) net.Listener {
 	return meteredListener{listener, t}
 }
 

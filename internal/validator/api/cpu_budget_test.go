@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -66,7 +67,7 @@ func TestHandshakesContinueAfterARequestWithoutTLS(t *testing.T) {
 // net/http reads again after a failed handshake, which would also release the worker.
 func TestReplyToARequestWithoutTLSHoldsNoHandshakeWorker(t *testing.T) {
 	f := newFixture(t)
-	listener := require.Value(Listen(f.writeServerCertificate()))
+	listener := require.Value(httplistener.Listen(f.writeServerCertificate()))
 	defer listener.Close()
 	plain := require.Value(net.Dial("tcp", listener.Addr().String()))
 	defer plain.Close()

@@ -26,6 +26,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -160,7 +161,7 @@ func newFixture(t testing.TB, changes ...func(*Config)) *fixture {
 	}
 	f.server = require.Value(New(config))
 	f.server.submitWorkers.queueTimeout, f.server.historyWorkers.queueTimeout = time.Minute, time.Minute // the machine may be busy
-	operatorListener, tlsListener := require.Value(Listen(ListenConfig{Address: "127.0.0.1:0"})), require.Value(Listen(f.writeServerCertificate()))
+	operatorListener, tlsListener := require.Value(httplistener.Listen(httplistener.Config{Address: "127.0.0.1:0"})), require.Value(httplistener.Listen(f.writeServerCertificate()))
 	f.operator = client.Endpoint{URL: "http://" + operatorListener.Addr().String(), HTTPClient: client.NewHTTPClient(nil)}
 	f.tlsURL = "https://" + tlsListener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -177,13 +178,13 @@ func newFixture(t testing.TB, changes ...func(*Config)) *fixture {
 	return f
 }
 
-func (f *fixture) writeServerCertificate() ListenConfig {
+func (f *fixture) writeServerCertificate() httplistener.Config {
 	key, directory := require.Value(keys.GenerateSigner(rand.Reader)), f.t.TempDir()
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
 	encoded := require.Value(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	f.rootCAs = x509.NewCertPool()
 	f.rootCAs.AddCert(require.Value(x509.ParseCertificate(encoded)))
-	config := ListenConfig{Address: "127.0.0.1:0", TLSCertificateFile: filepath.Join(directory, "server.crt"), TLSKeyFile: filepath.Join(directory, "server.key")}
+	config := httplistener.Config{Address: "127.0.0.1:0", TLSCertificateFile: filepath.Join(directory, "server.crt"), TLSKeyFile: filepath.Join(directory, "server.key")}
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
 	f.check(errors.Join(os.WriteFile(config.TLSCertificateFile, certificate, 0o600), keys.WriteSigner(config.TLSKeyFile, key)))
 	return config

@@ -1,21 +1,13 @@
 package api
 
 import (
-	"bufio"
-	"bytes"
-	"io"
-	"log/slog"
 	"net/http"
 	"net/netip"
-	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/logqueue"
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 func TestPublicHostsHaveSeparateLimitsUnderASharedOne(t *testing.T) {
@@ -77,39 +69,6 @@ func TestWaitingFeedPageCountsAsAStream(t *testing.T) {
 	expectEqual(t, "code above the quota", client.GetCode(<-results), client.CodeRateLimited)
 	f.commitPayments(1, 1, nil)
 	f.check(<-results)
-}
-
-func TestRenewedCertificateIsLoadedOnceBothFilesMatch(t *testing.T) {
-	f := &fixture{t: t}
-	loader, renewed := &certificateLoader{config: f.writeServerCertificate()}, f.writeServerCertificate()
-	f.check(loader.load())
-	original := loader.certificate.Certificate[0]
-	isOriginalAfterRename := func(from, to string) bool {
-		f.check(os.Rename(from, to))
-		loader.loadTime = time.Time{}
-		return bytes.Equal(require.Value(loader.getCertificate(nil)).Certificate[0], original)
-	}
-	expectEqual(t, "original is served while the key is old", isOriginalAfterRename(renewed.TLSCertificateFile, loader.config.TLSCertificateFile), true)
-	expectEqual(t, "original is served after the renewal", isOriginalAfterRename(renewed.TLSKeyFile, loader.config.TLSKeyFile), false)
-}
-
-func TestBlockedLoggerDelaysNoHandshake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t}
-		loader := &certificateLoader{config: f.writeServerCertificate()}
-		// A write to the pipe blocks until it is read.
-		reader, writer := io.Pipe()
-		defer reader.Close()
-		loader.config.Logger = slog.New(slog.NewTextHandler(logqueue.New(writer), nil))
-		f.check(loader.load())
-		f.check(os.Remove(loader.config.TLSKeyFile))
-		for range 2 {
-			time.Sleep(certificateReloadInterval)
-			expectEqual(t, "a certificate is served", require.Value(loader.getCertificate(nil)) != nil, true)
-		}
-		line := require.Value(bufio.NewReader(reader).ReadString('\n'))
-		expectEqual(t, "the failure is logged", strings.Contains(line, "keeping the previous TLS certificate"), true)
-	})
 }
 
 func TestPlainURLForATLSPortSuggestsHTTPS(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
@@ -156,9 +157,9 @@ func New(config Config) (*Server, error) {
 	return s, nil
 }
 
-// Serve serves listeners from Listen until ctx ends or one of them fails, and closes them. Requests that
+// Serve serves listeners until ctx ends or one of them fails, and closes them. Requests that
 // wait for an outcome then answer "pending". No request uses the ledger after Serve returns.
-func (s *Server) Serve(ctx context.Context, listeners ...*Listener) error {
+func (s *Server) Serve(ctx context.Context, listeners ...*httplistener.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server := &http.Server{

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -57,7 +58,7 @@ func TestAccessFollowsTheListenerAndNotTheRequest(t *testing.T) {
 		request.TLS = nil
 		inner.ServeHTTP(writer, request)
 	})
-	listener := require.Value(Listen(f.writeServerCertificate()))
+	listener := require.Value(httplistener.Listen(f.writeServerCertificate()))
 	f.tlsURL = "https://" + listener.Addr().String()
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)

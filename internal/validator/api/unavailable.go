@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -35,7 +36,7 @@ func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
 
 // Serve answers /healthz and /metrics until ctx ends, and gives every other request the code unavailable with the result
 // of GetDetail. It closes listeners.
-func (u *Unavailable) Serve(ctx context.Context, listeners ...*Listener) {
+func (u *Unavailable) Serve(ctx context.Context, listeners ...*httplistener.Listener) {
 	server := &http.Server{
 		ReadTimeout: time.Second, WriteTimeout: time.Second, ErrorLog: log.New(io.Discard, "", 0),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -9,13 +9,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestOnlyTheOwnerReadsMetricsWithoutALedger(t *testing.T) {
 	f := newFixture(t)
-	secure, plain := require.Value(Listen(f.writeServerCertificate())), require.Value(Listen(ListenConfig{Address: "127.0.0.1:0"}))
+	secure, plain := require.Value(httplistener.Listen(f.writeServerCertificate())), require.Value(httplistener.Listen(httplistener.Config{Address: "127.0.0.1:0"}))
 	f.tlsURL = "https://" + secure.Addr().String()
 	unavailable := &Unavailable{
 		GetDetail: func() string { return "loading" }, Metrics: promhttp.Handler(),

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
@@ -31,7 +31,7 @@ func inspectNode(t *testing.T, options Options, inspect func(*node, *devnet.Netw
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	require.NoError(t, openNode(t.Context(), config, options, func(n *node, _ []*api.Listener) error {
+	require.NoError(t, openNode(t.Context(), config, options, func(n *node, _ []*httplistener.Listener) error {
 		inspect(n, network)
 		return nil
 	}))

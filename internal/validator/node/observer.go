@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
@@ -39,7 +40,7 @@ type observer struct {
 }
 
 // openObserver opens an observer's files and connections, calls use, and closes them.
-func openObserver(ctx context.Context, config Config, options Options, use func(*replica, []*api.Listener) error) error {
+func openObserver(ctx context.Context, config Config, options Options, use func(*replica, []*httplistener.Listener) error) error {
 	genesis, err := ReadMemberGenesis(config)
 	if err != nil {
 		return err
@@ -51,7 +52,7 @@ func openObserver(ctx context.Context, config Config, options Options, use func(
 	o := new(observer)
 	o.config, o.options, o.role, upstreamConfig.Logger = config, options, o, options.Logger
 	o.networkView.Store(new(networkView))
-	return o.openReplica(ctx, genesis, func(listeners []*api.Listener) error {
+	return o.openReplica(ctx, genesis, func(listeners []*httplistener.Listener) error {
 		head := o.ledger.Head()
 		if firm, keyRole, isRegistered := head.Registry.FindKey(upstreamConfig.PublicKey); isRegistered {
 			return fmt.Errorf("observer.key_file: is the %s key of firm %d; an observer needs a key of its own, from 'dovetail keys generate'", keyRole, firm)
@@ -67,7 +68,7 @@ func openObserver(ctx context.Context, config Config, options Options, use func(
 	})
 }
 
-func (o *observer) runTasks(parent context.Context, listeners []*api.Listener) error {
+func (o *observer) runTasks(parent context.Context, listeners []*httplistener.Listener) error {
 	ctx, err := o.startTasks(parent, api.Config{}, listeners)
 	if err != nil {
 		return err

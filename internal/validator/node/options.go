@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/logqueue"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -44,7 +44,7 @@ type Options struct {
 	// syncHistory outlives it too.
 	syncHistory *syncHistory
 	// lastListener, of Config.APIAddress, has the certificate for a reopening during which its files are invalid.
-	lastListener *atomic.Pointer[api.Listener]
+	lastListener *atomic.Pointer[httplistener.Listener]
 }
 
 // BatchSource gives a proposer its batches.
@@ -75,7 +75,7 @@ func (o *Options) setDefaults(config *Config) {
 		o.OnPhase = func(string, protocol.Time) {}
 	}
 	if o.resources == nil {
-		o.resources, o.syncHistory, o.lastListener = newResourceSampler(), new(syncHistory), new(atomic.Pointer[api.Listener])
+		o.resources, o.syncHistory, o.lastListener = newResourceSampler(), new(syncHistory), new(atomic.Pointer[httplistener.Listener])
 	}
 	if o.LogOutput == nil {
 		o.LogOutput = logqueue.New(os.Stderr)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
@@ -32,7 +33,7 @@ type replica struct {
 	initialStoredHeight uint64
 
 	ledger      *ledger.Ledger
-	apiListener *api.Listener
+	apiListener *httplistener.Listener
 	// bufferSizes is nil without a peer socket.
 	bufferSizes *transport.BufferSizes
 	downloader  *catchup.Downloader
@@ -52,7 +53,7 @@ type replica struct {
 type role interface {
 	api.Backend
 	// runTasks runs until ctx ends or a task fails.
-	runTasks(ctx context.Context, listeners []*api.Listener) error
+	runTasks(ctx context.Context, listeners []*httplistener.Listener) error
 	// releaseLedger ends the role's use of the ledger, after runTasks. Downloads continue.
 	releaseLedger()
 	getConsortiumTime() time.Time
@@ -77,7 +78,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 	var divergedHead protocol.Hash
 	for isFirstStart := true; isFirstStart || ctx.Err() == nil; isFirstStart = false {
 		needsReopening := false
-		err := openRole(ctx, config, options, func(n *replica, listeners []*api.Listener) error {
+		err := openRole(ctx, config, options, func(n *replica, listeners []*httplistener.Listener) error {
 			err := n.role.runTasks(ctx, listeners)
 			if found, isFound := errors.AsType[*checkpointFound](err); isFound {
 				err = n.loadCheckpoint(ctx, found.download)
@@ -100,15 +101,15 @@ func Run(ctx context.Context, config Config, options Options) error {
 }
 
 // openRole opens the files and sockets of config, calls use, and closes them.
-func openRole(ctx context.Context, config Config, options Options, use func(*replica, []*api.Listener) error) error {
+func openRole(ctx context.Context, config Config, options Options, use func(*replica, []*httplistener.Listener) error) error {
 	if config.Observer != nil {
 		return openObserver(ctx, config, options, use)
 	}
-	return openNode(ctx, config, options, func(n *node, listeners []*api.Listener) error { return use(&n.replica, listeners) })
+	return openNode(ctx, config, options, func(n *node, listeners []*httplistener.Listener) error { return use(&n.replica, listeners) })
 }
 
 // openReplica opens the ledger and the API's listeners, calls use, and closes them. It needs config, options and role.
-func (n *replica) openReplica(ctx context.Context, genesis *protocol.Genesis, use func([]*api.Listener) error) (err error) {
+func (n *replica) openReplica(ctx context.Context, genesis *protocol.Genesis, use func([]*httplistener.Listener) error) (err error) {
 	config, options := &n.config, &n.options
 	options.Logger.Info("opening data directory", "data_directory", config.DataDirectory)
 	store, err := ledger.OpenWithOptions(options.FS, config.DataDirectory, genesis, ledger.Options{
@@ -143,7 +144,7 @@ func (n *replica) openReplica(ctx context.Context, genesis *protocol.Genesis, us
 }
 
 // openListeners returns the listeners that it opened, also with an error.
-func (n *replica) openListeners() ([]*api.Listener, error) {
+func (n *replica) openListeners() ([]*httplistener.Listener, error) {
 	listeners, err := listenAPI(n.config, n.logger, n.options.lastListener.Load())
 	if err != nil {
 		return listeners, err
@@ -155,33 +156,33 @@ func (n *replica) openListeners() ([]*api.Listener, error) {
 	return listeners, nil
 }
 
-func closeListeners(listeners []*api.Listener) {
+func closeListeners(listeners []*httplistener.Listener) {
 	for _, listener := range listeners {
 		listener.Close()
 	}
 }
 
 // listenAPI returns the listeners that it opened, also with an error.
-func listenAPI(config Config, logger *slog.Logger, previous *api.Listener) ([]*api.Listener, error) {
-	listener, err := api.Listen(api.ListenConfig{Address: config.APIAddress, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile, Logger: logger, Previous: previous})
+func listenAPI(config Config, logger *slog.Logger, previous *httplistener.Listener) ([]*httplistener.Listener, error) {
+	listener, err := httplistener.Listen(httplistener.Config{Address: config.APIAddress, TLSCertificateFile: config.TLSCertificateFile, TLSKeyFile: config.TLSKeyFile, Logger: logger, Previous: previous})
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)
 	}
-	listeners := []*api.Listener{listener}
+	listeners := []*httplistener.Listener{listener}
 	if config.OperatorAddress == "" {
 		return listeners, nil
 	}
 	if address, err := net.ResolveTCPAddr("tcp", config.OperatorAddress); err == nil && !address.IP.IsLoopback() {
 		return listeners, fmt.Errorf("operator_address: is %q, expected a loopback address", config.OperatorAddress)
 	}
-	if listener, err = api.Listen(api.ListenConfig{Address: config.OperatorAddress}); err != nil {
+	if listener, err = httplistener.Listen(httplistener.Config{Address: config.OperatorAddress}); err != nil {
 		return listeners, fmt.Errorf("operator_address: %w", err)
 	}
 	return append(listeners, listener), nil
 }
 
 // startTasks starts the API and the ledger's maintenance, and returns the context of n.tasks. config has the role's own fields.
-func (n *replica) startTasks(parent context.Context, config api.Config, listeners []*api.Listener) (_ context.Context, err error) {
+func (n *replica) startTasks(parent context.Context, config api.Config, listeners []*httplistener.Listener) (_ context.Context, err error) {
 	if config.OperatorUserIDs, err = n.config.listOperatorUserIDs(); err != nil {
 		return nil, err
 	}

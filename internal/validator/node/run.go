@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
@@ -63,7 +64,7 @@ type node struct {
 }
 
 // openNode opens a validator's files and sockets, calls use, and closes them.
-func openNode(ctx context.Context, config Config, options Options, use func(*node, []*api.Listener) error) error {
+func openNode(ctx context.Context, config Config, options Options, use func(*node, []*httplistener.Listener) error) error {
 	options.setDefaults(&config)
 	genesis, err := ReadMemberGenesis(config)
 	if err != nil {
@@ -86,7 +87,7 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 	}
 	n.config, n.options, n.role = config, options, n
 	n.keys.Store(directory)
-	return n.openReplica(ctx, genesis, func(listeners []*api.Listener) error {
+	return n.openReplica(ctx, genesis, func(listeners []*httplistener.Listener) error {
 		return n.openPeerNetwork(func() error { return use(n, listeners) })
 	})
 }
@@ -165,7 +166,7 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 	}
 }
 
-func (n *node) runTasks(parent context.Context, listeners []*api.Listener) error {
+func (n *node) runTasks(parent context.Context, listeners []*httplistener.Listener) error {
 	observers := &api.ObserverSource{
 		Keys: n.config.ObserverKeys, GetLagBlocks: n.getLagBlocks, GetTime: n.getConsortiumTime,
 		ReadObject: func(kind uint8, key []byte) []byte { return n.fetcher.ReadObject(catchup.Kind(kind), key) },

@@ -17,10 +17,10 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/scenario"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -73,7 +73,7 @@ func (d *Driver) StartConnectors(ctx context.Context, directory string) (stop fu
 		if err != nil {
 			return stop, fmt.Errorf("create the connector of firm %d: %w", firm, err)
 		}
-		listener, err := connector.Listen(api.ListenConfig{Address: "127.0.0.1:0"})
+		listener, err := connector.Listen(httplistener.Config{Address: "127.0.0.1:0"})
 		if err != nil {
 			return stop, err
 		}

@@ -1,4 +1,5 @@
-package api
+// Package httplistener opens the TCP listeners of validators and connectors, and reloads their TLS certificates.
+package httplistener
 
 import (
 	"cmp"
@@ -14,8 +15,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
 )
 
-// ListenConfig describes one listener. With TLS it serves members and the public; without, the operator.
-type ListenConfig struct {
+// Config describes one listener. Without the two files, it has no TLS.
+type Config struct {
 	Address            string
 	TLSCertificateFile string
 	TLSKeyFile         string
@@ -25,16 +26,15 @@ type ListenConfig struct {
 	Previous *Listener
 }
 
-// Listener is a TCP listener and the access that it gives.
+// Listener is a TCP listener and its TLS settings.
 type Listener struct {
 	net.Listener
-	// tlsConfig is nil for the operator's listener.
 	tlsConfig    *tls.Config
 	certificates *certificateLoader
 }
 
 // Listen opens a listener. It refuses any address but loopback without TLS, before it binds.
-func Listen(config ListenConfig) (*Listener, error) {
+func Listen(config Config) (*Listener, error) {
 	address, err := net.ResolveTCPAddr("tcp", config.Address)
 	if err != nil {
 		return nil, fmt.Errorf("API address %q: %w", config.Address, err)
@@ -63,6 +63,9 @@ func Listen(config ListenConfig) (*Listener, error) {
 	return &Listener{Listener: listener, tlsConfig: tlsConfig, certificates: certificates}, nil
 }
 
+// GetTLSConfig returns nil without TLS.
+func (l *Listener) GetTLSConfig() *tls.Config { return l.tlsConfig }
+
 // GetCertificate returns the certificate of the served chain that expires first, or nil without TLS.
 func (l *Listener) GetCertificate() *x509.Certificate {
 	if l.certificates == nil {
@@ -89,16 +92,16 @@ func (l *Listener) Serve(server *http.Server) error {
 // certificateReloadInterval is the least time between two reads of the certificate and key files.
 const certificateReloadInterval = 10 * time.Second
 
-// certificateLoader lets an operator renew the certificate without restarting the validator.
+// certificateLoader lets an operator renew the certificate without a restart.
 type certificateLoader struct {
-	config ListenConfig
+	config Config
 
 	mutex       sync.Mutex
 	certificate *tls.Certificate
 	loadTime    time.Time
 }
 
-func obtainCertificateLoader(config ListenConfig) (*certificateLoader, error) {
+func obtainCertificateLoader(config Config) (*certificateLoader, error) {
 	if config.Previous != nil {
 		return config.Previous.certificates, nil
 	}
