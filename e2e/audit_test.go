@@ -22,6 +22,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/replay"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -133,11 +134,11 @@ func (g *exportGenerator) addBatch(transferCount int, signerFirm protocol.FirmID
 	return batch.Hash
 }
 
-func (g *exportGenerator) executeBlock(manifest ...protocol.Hash) *ledger.Execution {
+func (g *exportGenerator) executeBlock(manifest ...protocol.Hash) *execution.Execution {
 	return require.Value(g.store.Execute(nil, g.store.Head().Header.Timestamp+4000, manifest))
 }
 
-func (g *exportGenerator) certifyBlock(execution *ledger.Execution) *protocol.CertifiedBlock {
+func (g *exportGenerator) certifyBlock(execution *execution.Execution) *protocol.CertifiedBlock {
 	return certifyBlock(g.secrets, g.store.Network(), &g.store.Head().Header, execution)
 }
 
@@ -166,7 +167,7 @@ func TestAuditNamesTheHeightAndCauseOfAnInvalidExport(t *testing.T) {
 		output.Write(g.commitBlock(g.addBatch(3, 0)))
 	}
 	prefix, batchHash := output.Bytes(), g.addBatch(3, 0)
-	certifyAltered := func(alter func(*ledger.Execution)) *protocol.CertifiedBlock {
+	certifyAltered := func(alter func(*execution.Execution)) *protocol.CertifiedBlock {
 		execution := g.executeBlock(batchHash)
 		alter(execution)
 		return g.certifyBlock(execution)
@@ -190,8 +191,8 @@ func TestAuditNamesTheHeightAndCauseOfAnInvalidExport(t *testing.T) {
 		"altered batch":           {slices.Concat(prefix, alteredBatch.Bytes()), lastHeight, replay.ErrWrongBatch, "batch 0"},
 		"altered manifest":        {buildExport(&alteredManifest), lastHeight, replay.ErrWrongManifest, ""},
 		"altered result":          {buildExport(&alteredHeader), lastHeight, verify.ErrInvalidVote, ""},
-		"certified wrong result":  {buildExport(certifyAltered(func(e *ledger.Execution) { e.EntriesRoot[0] ^= 1 })), lastHeight, replay.ErrWrongExecution, "entries_root"},
-		"certified wrong balance": {buildExport(certifyAltered(func(e *ledger.Execution) { e.StateHash[0] ^= 1 })), lastHeight, replay.ErrWrongExecution, "state_hash"},
+		"certified wrong result":  {buildExport(certifyAltered(func(e *execution.Execution) { e.EntriesRoot[0] ^= 1 })), lastHeight, replay.ErrWrongExecution, "entries_root"},
+		"certified wrong balance": {buildExport(certifyAltered(func(e *execution.Execution) { e.StateHash[0] ^= 1 })), lastHeight, replay.ErrWrongExecution, "state_hash"},
 		"certified forgery":       {buildExport(g.certifyBlock(g.executeBlock(g.addBatch(1, 1)))), lastHeight, replay.ErrInvalidTransaction, "signature"},
 		"truncated in a batch":    {valid[:len(valid)-1], lastHeight, replay.ErrTruncated, "batch 0"},
 		"truncated after a block": {prefix, lastHeight, replay.ErrTruncated, ""},

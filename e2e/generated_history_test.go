@@ -15,6 +15,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/sortition"
@@ -81,7 +82,7 @@ func generateBatch(secrets *devnet.Network, network protocol.Network, firstIndex
 }
 
 // certifyBlock completes the header of execution, with validator 0 as its proposer and only signer.
-func certifyBlock(secrets *devnet.Network, network protocol.Network, parent *protocol.Header, execution *ledger.Execution) *protocol.CertifiedBlock {
+func certifyBlock(secrets *devnet.Network, network protocol.Network, parent *protocol.Header, execution *execution.Execution) *protocol.CertifiedBlock {
 	parameters, signer, validators := &secrets.Genesis.Parameters, secrets.Validators[0], secrets.Genesis.Snapshot.Validators
 	block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{SeedSignature: parent.SeedSignature}, Manifest: execution.Manifest}}
 	header := &block.Header

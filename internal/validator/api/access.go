@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -79,7 +79,7 @@ func findClientKey(socket *tls.Conn) (_ protocol.PublicKey, exists bool) {
 }
 
 // findAccessFirm returns the firm whose access key is that of the client's certificate, or supervisorFirm.
-func findAccessFirm(socket *tls.Conn, registry *ledger.Registry) (_ protocol.FirmID, isMember bool) {
+func findAccessFirm(socket *tls.Conn, registry *registry.Registry) (_ protocol.FirmID, isMember bool) {
 	key, exists := findClientKey(socket)
 	if !exists {
 		return 0, false

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -51,7 +52,7 @@ func (r *blockPageReader) isOverdue() bool {
 // unavailable block after the first. The request for the next page then gets that error, with its status.
 func (r *blockPageReader) visitPage(first, end uint64, visit func(number uint64) error) error {
 	for number := first; number < end && !r.isOverdue(); number++ {
-		if err := visit(number); number > first && ledger.IsBlockUnavailable(err) {
+		if err := visit(number); number > first && query.IsBlockUnavailable(err) {
 			return nil
 		} else if err != nil {
 			return err
@@ -121,7 +122,7 @@ func (s *Server) getSnapshot(c *call) error {
 	}
 	head := s.ledger.Head()
 	snapshot, err := s.ledger.GetSnapshot(epoch)
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, blocklog.ErrNotFound) {
 		return c.reportAbsence(head, "the snapshot of epoch %d is not fixed at height %d", epoch, head.Header.Height)
 	} else if err != nil {
 		return err

@@ -13,7 +13,10 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -36,7 +39,7 @@ type call struct {
 	allowsStale bool
 	// needsAccessKey reports that the response is only for a current access key. checkedRegistry is the latest that had it.
 	needsAccessKey  bool
-	checkedRegistry *ledger.Registry
+	checkedRegistry *registry.Registry
 	// gateErr is the reason why the request may not see the head, or nil.
 	gateErr error
 	// staleMillis is the age of the head if that may not be current, and otherwise 0.
@@ -156,7 +159,7 @@ func newProblem(code wire.Code, format string, arguments ...any) *wire.Problem {
 }
 
 // reportAbsence returns the error for something that does not exist at head.
-func (c *call) reportAbsence(head *ledger.Head, format string, arguments ...any) error {
+func (c *call) reportAbsence(head *execution.Head, format string, arguments ...any) error {
 	if c.gateErr != nil {
 		return c.gateErr
 	}
@@ -172,13 +175,13 @@ func (s *Server) convertError(c *call, err error) *wire.Problem {
 	if problem, isProblem := errors.AsType[*wire.Problem](err); isProblem {
 		return problem
 	}
-	if damage, isDamage := errors.AsType[*ledger.DamageError](err); isDamage {
+	if damage, isDamage := errors.AsType[*blocklog.DamageError](err); isDamage {
 		return newProblem(wire.CodeUnavailable, "this validator's copy of block %d is damaged and is being fetched again", damage.Height)
 	}
-	if missing, isMissing := errors.AsType[*ledger.MissingBlockError](err); isMissing {
+	if missing, isMissing := errors.AsType[*blocklog.MissingBlockError](err); isMissing {
 		return newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching block %d", missing.Height)
 	}
-	if errors.Is(err, ledger.ErrHistoryUnavailable) {
+	if errors.Is(err, query.ErrHistoryUnavailable) {
 		return newProblem(wire.CodeUnavailable, "this validator's archive of old blocks does not answer, or its copy is still being fetched")
 	}
 	if c.request.Context().Err() == nil && !c.hasStarted {

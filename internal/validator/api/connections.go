@@ -20,7 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dovetail-clearing/dovetail/internal/httplistener"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -77,7 +77,7 @@ func getConnection(request *http.Request) *connection {
 // A TLS connection is in the public pool unless its handshake, or its latest request, has authenticated a firm.
 type connectionTable struct {
 	logger      *slog.Logger
-	getRegistry func() *ledger.Registry
+	getRegistry func() *registry.Registry
 	// operatorUserIDs are the local users whose connections without TLS have operator access.
 	operatorUserIDs []int
 	observerKeys    []protocol.PublicKey

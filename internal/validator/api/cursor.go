@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -83,7 +83,7 @@ func (s *Server) waitForCursor(c *call, cursor wire.Cursor) error {
 // isProposedAfter reports whether head cannot be the origin of a cursor, which may be from a validator that is ahead. A clock cannot
 // show that alone. The block must also be at least the second after the arrival, with this validator's vote, which a delayed one casts
 // too late. One such block is enough for all retries.
-func (s *Server) isProposedAfter(head *ledger.Head, arrival cursorArrival) bool {
+func (s *Server) isProposedAfter(head *execution.Head, arrival cursorArrival) bool {
 	minBlockCount := max(2, s.genesis.Parameters.CountRounds(&head.Header, cursorLeadTime))
 	isLater := head.Header.Height >= arrival.height+minBlockCount && head.Header.Timestamp > arrival.time
 	return isLater && !s.backend.GetFreshness().IsBehind && (arrival.isRefused || s.hasOwnVote(head.Header.Height))

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -22,7 +22,7 @@ const (
 	movementsPerRead = 10
 )
 
-func convertMovement(movement *ledger.Movement) *wire.Movement {
+func convertMovement(movement *query.Movement) *wire.Movement {
 	converted := &wire.Movement{
 		Next: wire.Cursor(movement.Cursor + 1), Position: movement.Position, Timestamp: movement.Timestamp,
 		Account: movement.Account, Currency: movement.Currency, Amount: movement.Amount, Balance: movement.Balance,
@@ -129,7 +129,7 @@ func (s *Server) getFeed(c *call) error {
 // waitForNextBlock returns nil once a block follows height or ctx ends, unless the gate has closed meanwhile.
 func (s *Server) waitForNextBlock(ctx context.Context, c *call, height uint64) error {
 	return c.runBlocking(func() error {
-		if _, err := s.ledger.WaitForHeight(ctx, height+1); errors.Is(err, ledger.ErrClosed) {
+		if _, err := s.ledger.WaitForHeight(ctx, height+1); errors.Is(err, query.ErrClosed) {
 			return err
 		}
 		s.updateGate(c)
@@ -150,8 +150,8 @@ func (c *call) writeRetryEvent(retryAfterSeconds int, problem []byte) {
 	fmt.Fprintf(c.writer, "retry: %d\nevent: %s\ndata: %s\n", 1000*retryAfterSeconds, wire.EventProblem, problem)
 }
 
-func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, limit int) ([]ledger.Movement, wire.Checkpoint, error) {
-	page, err := s.ledger.ReadFeed(firm, ledger.Cursor(cursor), limit)
+func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, limit int) ([]query.Movement, wire.Checkpoint, error) {
+	page, err := s.ledger.ReadFeed(firm, query.Cursor(cursor), limit)
 	if err != nil {
 		return nil, wire.Checkpoint{}, err
 	}

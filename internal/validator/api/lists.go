@@ -2,7 +2,7 @@ package api
 
 import (
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -42,7 +42,7 @@ func (s *Server) listAccounts(c *call) error {
 }
 
 // writeEntryPage responds with the page that readPage reads from start, as the array listName.
-func (s *Server) writeEntryPage(c *call, start listStart, listName string, readPage func(ledger.Cursor) (*ledger.EntryPage, error), convert func(*ledger.Entry) (any, error)) error {
+func (s *Server) writeEntryPage(c *call, start listStart, listName string, readPage func(query.Cursor) (*query.EntryPage, error), convert func(*query.Entry) (any, error)) error {
 	cursor, err := s.resolveStart(c, start)
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func (s *Server) writeEntryPage(c *call, start listStart, listName string, readP
 	if err := s.acquireStreamAtCursor(c, cursor); err != nil {
 		return err
 	}
-	page, err := readPage(ledger.Cursor(cursor))
+	page, err := readPage(query.Cursor(cursor))
 	if err != nil {
 		return err
 	}
@@ -81,10 +81,10 @@ func (s *Server) listRejections(c *call) error {
 	if err := s.checkFirm(c, firm); err != nil {
 		return err
 	}
-	readPage := func(cursor ledger.Cursor) (*ledger.EntryPage, error) {
+	readPage := func(cursor query.Cursor) (*query.EntryPage, error) {
 		return s.ledger.ListRejections(firm, cursor, limit)
 	}
-	return s.writeEntryPage(c, start, "transfers", readPage, func(entry *ledger.Entry) (any, error) { return convertEntry(entry), nil })
+	return s.writeEntryPage(c, start, "transfers", readPage, func(entry *query.Entry) (any, error) { return convertEntry(entry), nil })
 }
 
 func (s *Server) listProposals(c *call) error {
@@ -92,8 +92,8 @@ func (s *Server) listProposals(c *call) error {
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
-	readPage := func(cursor ledger.Cursor) (*ledger.EntryPage, error) { return s.ledger.ListProposals(cursor, limit) }
-	return s.writeEntryPage(c, start, "proposals", readPage, func(entry *ledger.Entry) (any, error) {
+	readPage := func(cursor query.Cursor) (*query.EntryPage, error) { return s.ledger.ListProposals(cursor, limit) }
+	return s.writeEntryPage(c, start, "proposals", readPage, func(entry *query.Entry) (any, error) {
 		record := &wire.ProposalRecord{Firm: entry.Key.Firm, ID: entry.Key.ID, Position: entry.Position, Timestamp: entry.Timestamp}
 		if err := codec.Decode(entry.Operation.Payload, &record.Governance); err != nil {
 			return nil, err

@@ -8,7 +8,9 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -66,7 +68,7 @@ func (s *Server) lookUpTransfers(c *call) error {
 				recordCount++
 				err = emit(convertEntry(entry))
 			}
-			if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+			if err != nil && !errors.Is(err, blocklog.ErrNotFound) {
 				return err
 			}
 		}
@@ -75,9 +77,9 @@ func (s *Server) lookUpTransfers(c *call) error {
 }
 
 // readEntry is Ledger.GetEntry. It holds no worker while it waits for the archive.
-func (s *Server) readEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
+func (s *Server) readEntry(c *call, key protocol.TransferKey) (*query.Entry, *execution.Head, error) {
 	entry, head, err := s.ledger.GetLocalEntry(key)
-	if errors.Is(err, ledger.ErrArchived) {
+	if errors.Is(err, query.ErrArchived) {
 		if err = c.checkArchivePreference(); err == nil && c.streams != nil {
 			err = c.setStreamClass(streamHistory)
 		}
@@ -98,7 +100,7 @@ func (s *Server) concealLookup(c *call, key protocol.TransferKey, lookupErr erro
 	switch {
 	case s.ledger.GetMissingHeight() > 0:
 		return cmp.Or(c.checkArchivePreference(), error(newProblem(wire.CodeUnavailable, "this validator started from a checkpoint, and is still fetching older blocks")))
-	case lookupErr != nil && !errors.Is(lookupErr, ledger.ErrNotFound) && wire.GetCode(lookupErr) != wire.CodeArchived:
+	case lookupErr != nil && !errors.Is(lookupErr, blocklog.ErrNotFound) && wire.GetCode(lookupErr) != wire.CodeArchived:
 		return lookupErr
 	case c.gateErr != nil || !s.ledger.HasArchivedEntries():
 		return c.gateErr

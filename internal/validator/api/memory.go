@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -67,14 +67,14 @@ func measureTransfer(transfer *protocol.Transfer) int {
 	return len(transfer.Reference)
 }
 
-func measureMovements(movements []ledger.Movement) (byteCount int) {
+func measureMovements(movements []query.Movement) (byteCount int) {
 	for index := range movements {
 		byteCount += recordBytes + measureTransfer(movements[index].Transfer) + measureTransfer(movements[index].AgentTransfer)
 	}
 	return byteCount
 }
 
-func measureEntries(entries []*ledger.Entry) (byteCount int) {
+func measureEntries(entries []*query.Entry) (byteCount int) {
 	for _, entry := range entries {
 		if byteCount += recordBytes + measureTransfer(entry.Transfer); entry.Operation != nil {
 			byteCount += len(entry.Operation.Payload)

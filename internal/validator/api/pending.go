@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -16,7 +16,7 @@ import (
 )
 
 // readEnding is Ledger.GetEnding. It holds no worker, because it may wait for the archive.
-func (s *Server) readEnding(c *call, key protocol.TransferKey) (ending *ledger.Entry, head *ledger.Head, err error) {
+func (s *Server) readEnding(c *call, key protocol.TransferKey) (ending *query.Entry, head *execution.Head, err error) {
 	err = c.runBlocking(func() (err error) {
 		ending, head, err = s.ledger.GetEnding(key)
 		return err
@@ -26,7 +26,7 @@ func (s *Server) readEnding(c *call, key protocol.TransferKey) (ending *ledger.E
 
 // waitForEnding returns the ending of the pending transfer that the path names, if that has one within wait. Whoever may read the
 // transfer may read its ending.
-func (s *Server) waitForEnding(c *call, wait time.Duration) (*ledger.Entry, error) {
+func (s *Server) waitForEnding(c *call, wait time.Duration) (*query.Entry, error) {
 	pending, err := s.findTransfer(c)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func (s *Server) waitForEnding(c *call, wait time.Duration) (*ledger.Entry, erro
 	defer cancel()
 	for {
 		ending, head, err := s.readEnding(c, pending.Key)
-		if !errors.Is(err, ledger.ErrNotFound) {
+		if !errors.Is(err, blocklog.ErrNotFound) {
 			return ending, err
 		}
 		if ctx.Err() != nil || c.gateErr != nil {
@@ -81,12 +81,12 @@ func (s *Server) getPendingFeed(c *call) error { return s.writeEntryFeed(c, s.le
 func (s *Server) getMessages(c *call) error { return s.writeEntryFeed(c, s.ledger.ReadMessageFeed) }
 
 // writeEntryFeed answers with a page of readFeed, and waits for up to wait_ms while that is empty.
-func (s *Server) writeEntryFeed(c *call, readFeed func(firm protocol.FirmID, start ledger.Cursor, limit int) (*ledger.EntryPage, error)) error {
+func (s *Server) writeEntryFeed(c *call, readFeed func(firm protocol.FirmID, start query.Cursor, limit int) (*query.EntryPage, error)) error {
 	firm, limit, wait, start := c.getFirm(), int(c.getLimit(wire.MaxPageLength)), c.getWait(), c.getListStart()
 	if err := s.checkFirm(c, firm); err != nil {
 		return err
 	}
-	readPage := func(cursor ledger.Cursor) (*ledger.EntryPage, error) {
+	readPage := func(cursor query.Cursor) (*query.EntryPage, error) {
 		ctx, cancel := context.WithTimeout(c.request.Context(), wait)
 		defer cancel()
 		for {
@@ -100,7 +100,7 @@ func (s *Server) writeEntryFeed(c *call, readFeed func(firm protocol.FirmID, sta
 			cursor = page.Next
 		}
 	}
-	return s.writeEntryPage(c, start, "transfers", readPage, func(entry *ledger.Entry) (any, error) { return convertEntry(entry), nil })
+	return s.writeEntryPage(c, start, "transfers", readPage, func(entry *query.Entry) (any, error) { return convertEntry(entry), nil })
 }
 
 func (c *call) getPendingCursor() (cursor execution.ListCursor) {
@@ -161,12 +161,12 @@ func (s *Server) writePendingPage(c *call, list query.PendingList, listName stri
 }
 
 // hasSettledLater reports whether entry is a pending transfer that a post or settlement has ended.
-func (s *Server) hasSettledLater(c *call, entry *ledger.Entry) (bool, error) {
+func (s *Server) hasSettledLater(c *call, entry *query.Entry) (bool, error) {
 	if !entry.Result.IsPending() {
 		return false, nil
 	}
 	ending, _, err := s.readEnding(c, entry.Key)
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, blocklog.ErrNotFound) {
 		return false, nil
 	}
 	return err == nil && ending.Result == protocol.ResultSettled, err

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -65,7 +65,7 @@ func (s *Server) getHistoryProof(c *call) error {
 		return err
 	}
 	proof, err := s.ledger.GetHistoryProof(height, trustedHeight)
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, blocklog.ErrNotFound) {
 		return newProblem(wire.CodeInvalidRequest, "%v", err)
 	} else if err != nil {
 		return err

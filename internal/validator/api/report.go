@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -53,7 +54,7 @@ func (s *Server) getReport(c *call) error {
 	if err := s.checkFirm(c, firm); err != nil {
 		return err
 	}
-	var blocks ledger.StatementQuery
+	var blocks query.StatementQuery
 	if err := s.resolveRange(c, &blocks); err != nil {
 		return err
 	}
@@ -121,7 +122,7 @@ func (b *reportBuilder) sumMovements() error {
 	}
 }
 
-func (b *reportBuilder) addMovement(movement *ledger.Movement) {
+func (b *reportBuilder) addMovement(movement *query.Movement) {
 	switch _, isKnown := b.openingBalances[movement.Account]; {
 	case isKnown:
 	case len(b.openingBalances) < b.server.maxOpeningBalances:
@@ -162,11 +163,11 @@ func (b *reportBuilder) listFlows() {
 }
 
 // readOpeningAccounts returns a page of accounts as they were before the range, or nil if none is in otherMovedAccounts.
-func (b *reportBuilder) readOpeningAccounts(registry *ledger.Registry, accounts []ledger.Account) ([]ledger.Account, error) {
-	if !slices.ContainsFunc(accounts, func(account ledger.Account) bool { return b.otherMovedAccounts.contains(account.ID) }) {
+func (b *reportBuilder) readOpeningAccounts(registry *registry.Registry, accounts []query.Account) ([]query.Account, error) {
+	if !slices.ContainsFunc(accounts, func(account query.Account) bool { return b.otherMovedAccounts.contains(account.ID) }) {
 		return nil, nil
 	}
-	return rereadAccounts(accounts, func(first protocol.AccountID, limit int) ([]ledger.Account, error) {
+	return rereadAccounts(accounts, func(first protocol.AccountID, limit int) ([]query.Account, error) {
 		if err := b.sendKeepalive(); err != nil {
 			return nil, err
 		}
@@ -179,7 +180,7 @@ func (b *reportBuilder) readOpeningAccounts(registry *ledger.Registry, accounts 
 }
 
 // rereadAccounts returns what readPage has for each of accounts. A page that waits for the archive is shorter than limit, but not empty.
-func rereadAccounts(accounts []ledger.Account, readPage func(first protocol.AccountID, limit int) ([]ledger.Account, error)) (results []ledger.Account, _ error) {
+func rereadAccounts(accounts []query.Account, readPage func(first protocol.AccountID, limit int) ([]query.Account, error)) (results []query.Account, _ error) {
 	for len(results) < len(accounts) {
 		page, err := readPage(accounts[len(results)].ID, len(accounts)-len(results))
 		if err != nil {

@@ -12,7 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -103,10 +103,10 @@ func TestReportFromGenesisIsEqualWithOpeningBalancesThatAreReadAgain(t *testing.
 func TestOpeningBalancesAreCompleteFromShortPages(t *testing.T) {
 	f := newFixture(t)
 	f.commitPayments(1, 3, nil)
-	listAccounts := func(first protocol.AccountID, height uint64, limit int) []ledger.Account {
+	listAccounts := func(first protocol.AccountID, height uint64, limit int) []query.Account {
 		return require.Value(f.ledger.ListAccounts(f.ledger.Head().Registry, first, height, limit)).Accounts
 	}
-	actual := require.Value(rereadAccounts(listAccounts(0, 1, 10), func(first protocol.AccountID, limit int) ([]ledger.Account, error) {
+	actual := require.Value(rereadAccounts(listAccounts(0, 1, 10), func(first protocol.AccountID, limit int) ([]query.Account, error) {
 		return listAccounts(first, 0, min(limit, 3)), nil
 	}))
 	if expected := listAccounts(0, 0, 10); len(actual) != 10 || !slices.Equal(actual, expected) {

@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -132,7 +133,7 @@ func New(config Config) (*Server, error) {
 	}
 	s.connections = newConnectionTable(descriptorLimit, s.logger)
 	s.connections.limitMemory(cmp.Or(config.MemoryBytes, MaxMemoryBytes))
-	s.connections.getRegistry = func() *ledger.Registry { return s.ledger.Head().Registry }
+	s.connections.getRegistry = func() *registry.Registry { return s.ledger.Head().Registry }
 	s.connections.operatorUserIDs = config.OperatorUserIDs
 	if config.OperatorUserIDs == nil {
 		s.connections.operatorUserIDs = ListDefaultOperators()

@@ -8,12 +8,13 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/firm/paymentcsv"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func (s *Server) getStatement(c *call) error {
-	query := ledger.StatementQuery{Account: c.getAccountID(), Limit: historyPageLength}
+	query := query.StatementQuery{Account: c.getAccountID(), Limit: historyPageLength}
 	format := c.query.Get("format")
 	if format != "" && format != "json" && format != "csv" {
 		c.failParameter("format is %.16q, expected json or csv", format)
@@ -31,7 +32,7 @@ func (s *Server) getStatement(c *call) error {
 	}
 	head := s.ledger.Head()
 	page, err := s.ledger.ReadStatement(query)
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, blocklog.ErrNotFound) {
 		return c.reportUnknownAccount(head, query.Account)
 	} else if err != nil {
 		return err
@@ -61,7 +62,7 @@ func (s *Server) getStatement(c *call) error {
 }
 
 // visitMovements visits the movements of page and of every later page of the statement.
-func (s *Server) visitMovements(c *call, query ledger.StatementQuery, page *ledger.Statement, visit func(*wire.Movement) error) (err error) {
+func (s *Server) visitMovements(c *call, query query.StatementQuery, page *query.Statement, visit func(*wire.Movement) error) (err error) {
 	// The caller keeps the first page.
 	c.holdMemory(measureMovements(page.Movements))
 	for {
@@ -83,7 +84,7 @@ func (s *Server) visitMovements(c *call, query ledger.StatementQuery, page *ledg
 
 // resolveRange sets the query's heights. It accepts only a cut-off that no later block can move, so
 // every validator gives the same statement.
-func (s *Server) resolveRange(c *call, query *ledger.StatementQuery) error {
+func (s *Server) resolveRange(c *call, query *query.StatementQuery) error {
 	heightBefore := max(c.getQueryUint("from_height", 1, 0, maxHeight), 1) - 1
 	toHeight := c.getQueryUint("to_height", 0, 0, maxHeight)
 	if c.parameterErr != nil {

@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -20,7 +21,7 @@ type diagnosisCache struct {
 	mutex sync.Mutex
 	value wire.Diagnosis
 	// head is nil if value is from a time when the head could not be shown.
-	head   *ledger.Head
+	head   *execution.Head
 	expiry time.Time
 }
 
@@ -29,7 +30,7 @@ func (s *Server) readDiagnosis() wire.Diagnosis {
 	cache := &s.diagnosis
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	var head *ledger.Head
+	var head *execution.Head
 	if s.backend.MayShowHead() {
 		head = s.ledger.Head()
 	}
@@ -126,14 +127,14 @@ func (s *Server) getRegistry(c *call) error {
 	head := s.ledger.Head()
 	source := head.Registry
 	limits, futureLimits := source.GetBlockLimits(s.genesis.Parameters.GetEpoch(head.Header.Height+1)), source.GetBlockLimits(math.MaxUint64)
-	registry := wire.Registry{
+	response := wire.Registry{
 		Height: head.Header.Height, GovernanceSequence: source.GovernanceSequence,
 		NextFirm: protocol.FirmID(len(source.Firms)), NextValidator: protocol.ValidatorID(len(source.Validators)),
 		Beacon: source.Beacon, PendingChanges: s.listPendingChanges(head), ProtocolVersion: source.Version, SettlementAgents: source.SettlementAgents,
 		Supervisors: source.Supervisors,
 		BlockLimits: limits, FutureBlockLimits: futureLimits,
 	}
-	registry.AgentTotals = make(map[protocol.Currency]wire.AgentTotals)
+	response.AgentTotals = make(map[protocol.Currency]wire.AgentTotals)
 	for _, agent := range source.SettlementAgents {
 		if c.mayAccess(agent.Firm) {
 			funded, fundedErr := s.ledger.GetAgentTotal(protocol.TransferFunding, agent.Currency)
@@ -141,28 +142,28 @@ func (s *Server) getRegistry(c *call) error {
 			if err := cmp.Or(fundedErr, defundedErr); err != nil {
 				return err
 			}
-			registry.AgentTotals[agent.Currency] = wire.AgentTotals{Funded: funded, Defunded: defunded}
+			response.AgentTotals[agent.Currency] = wire.AgentTotals{Funded: funded, Defunded: defunded}
 		}
 	}
 	stakes := make(map[protocol.FirmID]uint64)
 	for _, validator := range source.Validators {
 		if !validator.IsRemoved {
 			stakes[validator.Firm] += validator.Stake
-			registry.Validators = append(registry.Validators, wire.RegistryValidator{Validator: validator.Validator, Address: validator.Address})
+			response.Validators = append(response.Validators, wire.RegistryValidator{Validator: validator.Validator, Address: validator.Address})
 		}
 	}
 	for _, firm := range source.Firms {
 		if !firm.IsRemoved {
-			registry.Firms = append(registry.Firms, wire.RegistryFirm{
+			response.Firms = append(response.Firms, wire.RegistryFirm{
 				Firm: firm.Firm, Stake: stakes[firm.ID], IsSuspended: firm.IsSuspended, EncryptionKey: firm.EncryptionKey,
-				Allowance: source.GetAllowance(ledger.AllowanceKey{Firm: firm.ID}), AnswersInstantPayments: firm.AnswersInstantPayments,
+				Allowance: source.GetAllowance(registry.AllowanceKey{Firm: firm.ID}), AnswersInstantPayments: firm.AnswersInstantPayments,
 			})
 		}
 	}
-	return c.writeJSON(http.StatusOK, &registry)
+	return c.writeJSON(http.StatusOK, &response)
 }
 
-func (s *Server) listPendingChanges(head *ledger.Head) (changes []wire.PendingChange) {
+func (s *Server) listPendingChanges(head *execution.Head) (changes []wire.PendingChange) {
 	parameters := &s.genesis.Parameters
 	for _, change := range head.Registry.ListPendingChanges(parameters.GetEpoch(head.Header.Height + 1)) {
 		description := change.Type.String()

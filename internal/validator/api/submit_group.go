@@ -5,7 +5,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -30,7 +31,7 @@ func (b *submission) verifyApprovals(candidates []candidate) error {
 
 // mayRevealLookup reports whether the caller may learn that certified, or none if it is nil, has the ID of the transaction's transfer
 // at index. Anyone can write another firm's ID into a leg, so that needs the same content, or the firm's approval.
-func (b *submission) mayRevealLookup(transaction candidate, index int, certified *ledger.Outcome) bool {
+func (b *submission) mayRevealLookup(transaction candidate, index int, certified *execution.Outcome) bool {
 	if b.mayAccess(transaction.EntryKey(index).Firm) || certified != nil && certified.ContentHash == transaction.HashEntryContent(b.server.network, index) {
 		return true
 	}
@@ -67,7 +68,7 @@ func (b *submission) refuseConflictingGroup(group outcomeRange) {
 }
 
 // checkLegs returns the first reason why a leg cannot settle, or nil.
-func (b *submission) checkLegs(legs []protocol.Transfer, registry *ledger.Registry) *wire.Problem {
+func (b *submission) checkLegs(legs []protocol.Transfer, registry *registry.Registry) *wire.Problem {
 	for index := range legs {
 		if problem := b.checkAccounts(&legs[index], registry); problem != nil {
 			return newProblem(problem.Code, "leg %d: %s", index, problem.Detail)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/recent"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -23,7 +23,7 @@ type cachedOutcome struct {
 	result      protocol.Result
 }
 
-func cacheOutcomes(cache *outcomeCache, outcomes []ledger.Outcome) {
+func cacheOutcomes(cache *outcomeCache, outcomes []execution.Outcome) {
 	cache.PutAll(len(outcomes), func(index int) (protocol.TransferKey, cachedOutcome) {
 		outcome := &outcomes[index]
 		return outcome.Key, cachedOutcome{outcome.ContentHash, outcome.Position, outcome.Result}
@@ -41,16 +41,16 @@ func (t *waiterTable) expectsRetries() bool {
 }
 
 // findCachedOutcome misses for a key that the caller may not read, so that the time of its lookup does not depend on the cache.
-func (b *submission) findCachedOutcome(key protocol.TransferKey) (_ ledger.Outcome, exists bool) {
+func (b *submission) findCachedOutcome(key protocol.TransferKey) (_ execution.Outcome, exists bool) {
 	if !b.usesCaches || !b.mayAccess(key.Firm) {
-		return ledger.Outcome{}, false
+		return execution.Outcome{}, false
 	}
 	cached, exists := b.server.waiters.outcomes.Get(key)
-	return ledger.Outcome{Key: key, Position: cached.position, Result: cached.result, ContentHash: cached.contentHash}, exists
+	return execution.Outcome{Key: key, Position: cached.position, Result: cached.result, ContentHash: cached.contentHash}, exists
 }
 
 // readOutcome returns the certified outcome of key, or an error of readEntry.
-func (b *submission) readOutcome(key protocol.TransferKey) (*ledger.Outcome, error) {
+func (b *submission) readOutcome(key protocol.TransferKey) (*execution.Outcome, error) {
 	if outcome, isCached := b.findCachedOutcome(key); isCached {
 		return &outcome, nil
 	}
@@ -64,7 +64,7 @@ func (b *submission) readOutcome(key protocol.TransferKey) (*ledger.Outcome, err
 // answerRetries decides the candidates whose signature and outcomes are all cached, and returns the others. The caller must then call
 // recheckAccess. An operation remains for checkReserveUse, and a group for the check of its approvals.
 func (b *submission) answerRetries(candidates []candidate) []candidate {
-	var outcomes []ledger.Outcome
+	var outcomes []execution.Outcome
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
 		if transaction.Operation != nil || transaction.GetKind() == protocol.TransferLeg {
 			return false

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -81,7 +81,7 @@ func (s *Server) searchTransfers(c *call) error {
 }
 
 // concernsFirm reports whether firm has sent entry, or is the payee of a transfer that is reserved or has settled.
-func (s *Server) concernsFirm(c *call, entry *ledger.Entry, firm protocol.FirmID) (bool, error) {
+func (s *Server) concernsFirm(c *call, entry *query.Entry, firm protocol.FirmID) (bool, error) {
 	switch {
 	case entry.Key.Firm == firm:
 		return true, nil

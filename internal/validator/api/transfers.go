@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -17,24 +19,24 @@ func (c *call) getTransferKey() (key protocol.TransferKey) {
 	return key
 }
 
-func (c *call) reportUnknownID(head *ledger.Head, key protocol.TransferKey) error {
+func (c *call) reportUnknownID(head *execution.Head, key protocol.TransferKey) error {
 	return c.reportAbsence(head, "ID %s of firm %d has no position at height %d", key.ID, key.Firm, head.Header.Height)
 }
 
-func convertEntry(entry *ledger.Entry) *wire.TransferRecord {
+func convertEntry(entry *query.Entry) *wire.TransferRecord {
 	return &wire.TransferRecord{
 		Firm: entry.GetOwner(), ID: entry.Key.ID, Status: wire.GetResultStatus(entry.Result), Result: entry.Result,
 		Position: entry.Position, Timestamp: entry.Timestamp, Transfer: entry.Transfer,
 	}
 }
 
-func newPendingRecord(key protocol.TransferKey, head *ledger.Head) *wire.TransferRecord {
+func newPendingRecord(key protocol.TransferKey, head *execution.Head) *wire.TransferRecord {
 	return &wire.TransferRecord{Firm: key.Firm, ID: key.ID, Status: wire.StatusPending, Height: head.Header.Height, LedgerTime: head.Header.Timestamp}
 }
 
 // mayRead reports whether the caller is the entry's firm, or has an account of an entry that was not rejected. The payee of a queued
 // payment sees nothing of it unless it has settled.
-func (s *Server) mayRead(c *call, entry *ledger.Entry) (bool, error) {
+func (s *Server) mayRead(c *call, entry *query.Entry) (bool, error) {
 	switch transfer := entry.Transfer; {
 	case c.mayAccess(entry.GetOwner()):
 		return true, nil
@@ -47,7 +49,7 @@ func (s *Server) mayRead(c *call, entry *ledger.Entry) (bool, error) {
 }
 
 // findEntry is ledger.GetEntry for the caller. Its refusal of another firm's ID does not show whether that ID is used.
-func (s *Server) findEntry(c *call, key protocol.TransferKey) (*ledger.Entry, *ledger.Head, error) {
+func (s *Server) findEntry(c *call, key protocol.TransferKey) (*query.Entry, *execution.Head, error) {
 	entry, head, err := s.readEntry(c, key)
 	isReadable := c.mayAccess(key.Firm)
 	if err == nil {
@@ -79,7 +81,7 @@ func (s *Server) getTransfer(c *call) error {
 	switch {
 	case err == nil:
 		return c.writeJSON(http.StatusOK, convertEntry(entry))
-	case !errors.Is(err, ledger.ErrNotFound):
+	case !errors.Is(err, blocklog.ErrNotFound):
 		return err
 	case isQueued && c.gateErr == nil:
 		c.showsHead = true
@@ -112,7 +114,7 @@ func (s *Server) getEntry(c *call) error {
 	if err := c.chargeReads(int(block.Header.EntryCount / rowsPerRead)); err != nil {
 		return err
 	}
-	var entry *ledger.Entry
+	var entry *query.Entry
 	err = c.runBlocking(func() (err error) {
 		entry, err = s.ledger.GetEntryAt(protocol.Position{Height: height, Index: uint32(index)})
 		return err
@@ -136,8 +138,8 @@ func (s *Server) getReturnedAmount(c *call) error {
 	}
 	if entry.Result.IsPending() {
 		// Returns are of the post or settlement. An open transfer has none at the head of this lookup.
-		var head *ledger.Head
-		if entry, head, err = s.readEnding(c, entry.Key); errors.Is(err, ledger.ErrNotFound) {
+		var head *execution.Head
+		if entry, head, err = s.readEnding(c, entry.Key); errors.Is(err, blocklog.ErrNotFound) {
 			return c.writeJSON(http.StatusOK, &wire.ReturnedAmount{Height: head.Header.Height})
 		} else if err != nil {
 			return err
@@ -154,7 +156,7 @@ func (s *Server) getReturnedAmount(c *call) error {
 func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Duration) error {
 	subscription := s.waiters.subscribe([]waiter{{key: key}}, math.MaxInt64)
 	defer s.waiters.unsubscribe(subscription)
-	if _, _, err := s.readEntry(c, key); !errors.Is(err, ledger.ErrNotFound) {
+	if _, _, err := s.readEntry(c, key); !errors.Is(err, blocklog.ErrNotFound) {
 		return err
 	}
 	interrupted, finish := c.startLongPoll()
@@ -170,14 +172,14 @@ func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Du
 }
 
 // findTransfer returns the certified transfer that the path names.
-func (s *Server) findTransfer(c *call) (*ledger.Entry, error) {
+func (s *Server) findTransfer(c *call) (*query.Entry, error) {
 	key := c.getTransferKey()
 	if c.parameterErr != nil {
 		return nil, c.parameterErr
 	}
 	entry, head, err := s.findEntry(c, key)
 	switch {
-	case errors.Is(err, ledger.ErrNotFound):
+	case errors.Is(err, blocklog.ErrNotFound):
 		return nil, c.reportUnknownID(head, key)
 	case err != nil:
 		return nil, err
@@ -233,7 +235,7 @@ func (c *call) getAccountID() (id protocol.AccountID) {
 	return id
 }
 
-func (c *call) reportUnknownAccount(head *ledger.Head, id protocol.AccountID) error {
+func (c *call) reportUnknownAccount(head *execution.Head, id protocol.AccountID) error {
 	return c.reportAbsence(head, "account %s does not exist at height %d", id, head.Header.Height)
 }
 
@@ -243,7 +245,7 @@ func (s *Server) getAccount(c *call) error {
 		return err
 	}
 	account, head, err := s.ledger.GetAccount(id)
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, blocklog.ErrNotFound) {
 		return c.reportUnknownAccount(head, id)
 	} else if err != nil {
 		return err
@@ -251,7 +253,7 @@ func (s *Server) getAccount(c *call) error {
 	return c.writeJSON(http.StatusOK, c.convertAccount(account, head))
 }
 
-func (c *call) convertAccount(account ledger.Account, head *ledger.Head) *wire.Account {
+func (c *call) convertAccount(account query.Account, head *execution.Head) *wire.Account {
 	return &wire.Account{
 		ID: account.ID, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
 		Reserved: account.Reserved, IsClosed: account.IsClosed, StaleMillis: c.staleMillis,

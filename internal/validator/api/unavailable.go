@@ -12,7 +12,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/httplistener"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -23,7 +23,7 @@ type Unavailable struct {
 	// Over TLS, Metrics needs one of MonitoringKeys.
 	MonitoringKeys []protocol.PublicKey
 	// Registry only selects the limits of a connection.
-	Registry *ledger.Registry
+	Registry *registry.Registry
 }
 
 func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
@@ -60,7 +60,7 @@ func (u *Unavailable) Serve(ctx context.Context, listeners ...*httplistener.List
 	}
 	descriptorLimit, _ := readDescriptorLimit() // After an error no connection is served, and New reports it.
 	connections := newConnectionTable(descriptorLimit, slog.New(slog.DiscardHandler))
-	connections.getRegistry = func() *ledger.Registry { return u.Registry }
+	connections.getRegistry = func() *registry.Registry { return u.Registry }
 	connections.configureServer(server)
 	server.SetKeepAlivesEnabled(false)
 	var group sync.WaitGroup

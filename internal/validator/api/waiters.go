@@ -13,6 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/recent"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -51,7 +52,7 @@ type waiter struct {
 
 type delivery struct {
 	index   int
-	outcome ledger.Outcome
+	outcome execution.Outcome
 }
 
 // subscription is the set of keys for which one request waits.
@@ -188,12 +189,12 @@ func (t *waiterTable) deliverBlock(s *subscription, progress blockTime, isUnread
 // outcomeIndex finds the outcomes of one block by key. It reuses its memory, which is a fraction of a built-in map's.
 type outcomeIndex struct {
 	seed     maphash.Seed
-	outcomes []ledger.Outcome
+	outcomes []execution.Outcome
 	// A slot is 0, or an index in outcomes plus 1. At most a quarter are used, so few lookups read an outcome in vain.
 	slots []uint32
 }
 
-func (x *outcomeIndex) setOutcomes(outcomes []ledger.Outcome) {
+func (x *outcomeIndex) setOutcomes(outcomes []execution.Outcome) {
 	slotCount := 4 << bits.Len(uint(len(outcomes)))
 	x.outcomes, x.slots = outcomes, slices.Grow(x.slots[:0], slotCount)[:slotCount]
 	clear(x.slots)
@@ -211,7 +212,7 @@ func (x *outcomeIndex) findSlot(key protocol.TransferKey) *uint32 {
 }
 
 // findOutcome returns nil if the block lacks key.
-func (x *outcomeIndex) findOutcome(key protocol.TransferKey) *ledger.Outcome {
+func (x *outcomeIndex) findOutcome(key protocol.TransferKey) *execution.Outcome {
 	if slot := *x.findSlot(key); slot != 0 {
 		return &x.outcomes[slot-1]
 	}

@@ -9,10 +9,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-func (f *fixture) requireRemaining(key AllowanceKey, expected int64) {
+func (f *fixture) requireRemaining(key registry.AllowanceKey, expected int64) {
 	f.T.Helper()
 	if actual := f.GetAllowances().Get(key).CountRemaining(); actual != expected {
 		f.T.Fatalf("at height %d, %+v has %d transfers left, expected %d", f.Head().Header.Height, key, actual, expected)
@@ -21,7 +22,7 @@ func (f *fixture) requireRemaining(key AllowanceKey, expected int64) {
 
 // A block of the fixture lasts one second.
 func TestAllowanceIsChargedForPositionsAndRefills(t *testing.T) {
-	f, key := newFixture(t, smallLimits), AllowanceKey{Firm: 1}
+	f, key := newFixture(t, smallLimits), registry.AllowanceKey{Firm: 1}
 	f.requireRemaining(key, 10_000_000)
 	f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildAllowanceChange(1, 10, 100)))
 	first := f.BuildBulkPayment(1, 60)
@@ -40,17 +41,17 @@ func TestAllowanceIsChargedForPositionsAndRefills(t *testing.T) {
 	f.CommitTransactions(f.BuildPayment(append(f.BuildBulkPayment(1, 2).Transfers, large)...), f.BuildBulkPayment(1, 74))
 	f.reopen()
 	f.requireRemaining(key, 48+10-4-74)
-	if state := f.GetAllowances().Get(key); !state.IsExhausted(StageSubmission) || state.ComputeDelay() != 2001*time.Millisecond {
+	if state := f.GetAllowances().Get(key); !state.IsExhausted(execution.StageSubmission) || state.ComputeDelay() != 2001*time.Millisecond {
 		t.Errorf("an overdraft of 20 at 10 a second gives %+v and a delay of %v, expected 2.001 s", state, state.ComputeDelay())
 	}
-	f.requireRemaining(AllowanceKey{Firm: 2}, 10_000_000)
-	f.requireRemaining(AllowanceKey{Firm: 1, IsOperation: true}, 100_000)
+	f.requireRemaining(registry.AllowanceKey{Firm: 2}, 10_000_000)
+	f.requireRemaining(registry.AllowanceKey{Firm: 1, IsOperation: true}, 100_000)
 	f.CommitUntil(f.Head().Header.Height + 20)
 	f.requireRemaining(key, 100)
 }
 
 func TestOverdrawnFirmIsStoppedAtEachStageInTurn(t *testing.T) {
-	f, key := newFixture(t, largeLimits), AllowanceKey{Firm: 1}
+	f, key := newFixture(t, largeLimits), registry.AllowanceKey{Firm: 1}
 	f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildAllowanceChange(1, 1, 10), ledgertest.BuildLimitChange(protocol.LowestBlockBytes, 64)))
 	f.CommitUntil(2 * ledgertest.EpochRounds)
 	mixed := f.BuildBatch(f.BuildBulkPayment(2, 1), f.BuildBulkPayment(1, 1))

@@ -120,9 +120,9 @@ func (a *Archiver) listSegmentStores() []*history.History {
 }
 
 // getObjectHeights returns the blocks that an object covers.
-func (a *Archiver) getObjectHeights(id history.ObjectID) HeightRange {
+func (a *Archiver) getObjectHeights(id history.ObjectID) blocklog.HeightRange {
 	first, end := id.GetSegmentRange()
-	return HeightRange{First: first*a.segmentBlocks + 1, Last: end * a.segmentBlocks}
+	return blocklog.HeightRange{First: first*a.segmentBlocks + 1, Last: end * a.segmentBlocks}
 }
 
 func (a *Archiver) requestRepair(id history.ObjectID) {

@@ -20,6 +20,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -166,16 +167,16 @@ func describeHistory(t *testing.T, f *fixture) string {
 		for height := uint64(0); height <= head.Header.Height; height += 5 {
 			fmt.Fprintln(&text, "accounts", height, require.Value(f.ListAccounts(head.Registry, ledgertest.NewAccount(firm, 0), height, 30)))
 		}
-		for page := (&MovementPage{HasMore: true}); page.HasMore; {
+		for page := (&query.MovementPage{HasMore: true}); page.HasMore; {
 			page = require.Value(f.ReadFeed(firm, page.Next, 37))
 			fmt.Fprintln(&text, "feed", len(page.Movements), page.Next, page.Movements[0].Cursor)
 		}
-		for page := (&EntryPage{HasMore: true}); page.HasMore; {
+		for page := (&query.EntryPage{HasMore: true}); page.HasMore; {
 			page = require.Value(f.ListRejections(firm, page.Next, 20))
 			fmt.Fprintln(&text, "rejections", len(page.Entries), page.Next)
 		}
 		for height := uint64(1); height <= head.Header.Height; height += 7 {
-			statement := require.Value(f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(firm, height%20), FromHeight: height, ToHeight: head.Header.Height, Limit: 3}))
+			statement := require.Value(f.ReadStatement(query.StatementQuery{Account: ledgertest.NewAccount(firm, height%20), FromHeight: height, ToHeight: head.Header.Height, Limit: 3}))
 			fmt.Fprintln(&text, "page", statement.OpeningBalance, statement.ClosingBalance, len(statement.Movements), statement.Next, statement.HasMore)
 		}
 	}
@@ -379,8 +380,8 @@ func TestAuthenticObjectWithOtherContentIsNeverServed(t *testing.T) {
 		}
 		uploadForgery(t, h.Ledger, f.Archiver.history.Archive, height, forged)
 		f.useStore(store)
-		if _, err := f.GetBlock(height); !errors.Is(err, ErrHistoryUnavailable) {
-			t.Fatalf("a wrong %s gives error %v, expected ErrHistoryUnavailable", name, err)
+		if _, err := f.GetBlock(height); !errors.Is(err, query.ErrHistoryUnavailable) {
+			t.Fatalf("a wrong %s gives error %v, expected query.ErrHistoryUnavailable", name, err)
 		}
 		if require.NoError(t, f.runHistorySteps(&ledgerPeers{peer: h.Ledger})); describeAnswers(t, f) != expected {
 			t.Fatalf("the answers differ after the repair of a wrong %s", name)
@@ -411,8 +412,8 @@ func TestMissingAndDamagedObjectsAreReplacedFromPeers(t *testing.T) {
 			}
 		}
 		f.useStore(openTestStore(t, shared, "a"))
-		if _, err := f.GetBlock(1); !errors.Is(err, ErrHistoryUnavailable) || f.Err() != nil {
-			t.Fatalf("a read gives error %v and the ledger's failure is %v, expected only ErrHistoryUnavailable", err, f.Err())
+		if _, err := f.GetBlock(1); !errors.Is(err, query.ErrHistoryUnavailable) || f.Err() != nil {
+			t.Fatalf("a read gives error %v and the ledger's failure is %v, expected only query.ErrHistoryUnavailable", err, f.Err())
 		}
 		if err := f.runHistorySteps(new(ledgerPeers)); !errors.Is(err, errNoPeer) || f.Archiver.GetHistoryStatus().DamagedCount == 0 {
 			t.Fatalf("a repair without peers gives error %v and status %+v", err, f.Archiver.GetHistoryStatus())
@@ -437,8 +438,8 @@ func TestRemovedArchiveIsRestoredLocallyAndThenMovedToANewOne(t *testing.T) {
 		f.useStore(openTestStore(t, memfs.New(), "a"))
 		require.NoError(t, f.runHistorySteps(new(ledgerPeers)))
 		f.reopen()
-		if _, err := f.GetBlock(1); !errors.Is(err, ErrHistoryUnavailable) {
-			t.Fatalf("error is %v, expected ErrHistoryUnavailable", err)
+		if _, err := f.GetBlock(1); !errors.Is(err, query.ErrHistoryUnavailable) {
+			t.Fatalf("error is %v, expected query.ErrHistoryUnavailable", err)
 		}
 		peers := &ledgerPeers{peer: h.Ledger}
 		if require.NoError(t, f.runHistorySteps(peers)); uint64(peers.fetchCount.Load()) > f.floor.getHeight() {
@@ -475,21 +476,21 @@ func TestHungArchiveDelaysNoCommitAndFailsReadsInTime(t *testing.T) {
 			t.Errorf("a repeated archived transfer gives %v, expected no position", outcomes)
 		}
 		key := archivedBatch.Transactions[0].EntryKey(0)
-		_, statementErr := f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(2, 7), FromHeight: floorHeight + 1, ToHeight: variedHeight, Limit: 10})
-		if _, _, err := f.GetLocalEntry(key); !errors.Is(err, ErrArchived) || statementErr != nil || !f.HasEntry(key) || time.Since(startTime) > 0 {
-			t.Fatalf("local reads give errors %v and %v after %v, expected ErrArchived and none, at once", err, statementErr, time.Since(startTime))
+		_, statementErr := f.ReadStatement(query.StatementQuery{Account: ledgertest.NewAccount(2, 7), FromHeight: floorHeight + 1, ToHeight: variedHeight, Limit: 10})
+		if _, _, err := f.GetLocalEntry(key); !errors.Is(err, query.ErrArchived) || statementErr != nil || !f.HasEntry(key) || time.Since(startTime) > 0 {
+			t.Fatalf("local reads give errors %v and %v after %v, expected query.ErrArchived and none, at once", err, statementErr, time.Since(startTime))
 		}
 		var slowCount, finishedCount atomic.Int64
 		f.HandleSlowArchiveReads(func() func() { slowCount.Add(1); return func() { finishedCount.Add(1) } })
 		for range 20 {
-			if _, _, err := f.GetEntry(key); !errors.Is(err, ErrHistoryUnavailable) || time.Since(startTime) > 5*time.Second {
-				t.Fatalf("a lookup gives error %v after %v, expected ErrHistoryUnavailable within 5 s for all", err, time.Since(startTime))
+			if _, _, err := f.GetEntry(key); !errors.Is(err, query.ErrHistoryUnavailable) || time.Since(startTime) > 5*time.Second {
+				t.Fatalf("a lookup gives error %v after %v, expected query.ErrHistoryUnavailable within 5 s for all", err, time.Since(startTime))
 			}
 		}
 		if synctest.Wait(); slowCount.Load() != 1 || finishedCount.Load() != 1 {
 			t.Errorf("%d slow reads were reported and %d finished, expected the first lookup only", slowCount.Load(), finishedCount.Load())
 		}
-		if err := f.ReadDecoyEntry(protocol.TransferKey{Firm: 1}); !errors.Is(err, ErrHistoryUnavailable) {
+		if err := f.ReadDecoyEntry(protocol.TransferKey{Firm: 1}); !errors.Is(err, query.ErrHistoryUnavailable) {
 			t.Errorf("the decoy of an unused ID gives error %v, expected that of a used one", err)
 		}
 		time.Sleep(time.Minute)

@@ -167,9 +167,9 @@ func (w *historyWorker) archiveSegment(ctx context.Context) (hasWorked bool, _ e
 // isBlockLost reports whether an upload has failed with err for some time, because the log lacks a block that no peer has either.
 func (w *historyWorker) isBlockLost(ctx context.Context, err error) bool {
 	var height uint64
-	if missing, isMissing := errors.AsType[*MissingBlockError](err); isMissing {
+	if missing, isMissing := errors.AsType[*blocklog.MissingBlockError](err); isMissing {
 		height = missing.Height
-	} else if damage, isDamaged := errors.AsType[*DamageError](err); isDamaged {
+	} else if damage, isDamaged := errors.AsType[*blocklog.DamageError](err); isDamaged {
 		height = damage.Height
 	}
 	if height == 0 || w.uploads.retryInterval < maxHistoryRetryInterval {

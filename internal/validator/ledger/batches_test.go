@@ -94,7 +94,7 @@ func TestDamagedRetainedBatchCountsAsMissingUntilItIsAddedAgain(t *testing.T) {
 	require.NoError(t, f.AddBatch(batch))
 	f.DropBatch(batch.Hash)
 	flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], 100)
-	var missing *MissingBatchesError
+	var missing *batchstore.MissingBatchesError
 	if _, err := f.Execute(nil, 1000, manifest); !errors.As(err, &missing) || f.RetainBatches(1, manifest) {
 		t.Fatalf("execution gives error %v, expected a missing batch and an incomplete manifest", err)
 	}
@@ -142,8 +142,8 @@ func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 		require.NoError(t, f.batches.AddBatch(&protocol.Batch{Hash: hash}))
 		manifest = append(manifest, hash)
 	}
-	if _, err := f.Execute(nil, 1000, manifest); !errors.Is(err, ErrInvalidBlock) {
-		t.Errorf("execution gives error %v, expected ErrInvalidBlock", err)
+	if _, err := f.Execute(nil, 1000, manifest); !errors.Is(err, execution.ErrInvalidBlock) {
+		t.Errorf("execution gives error %v, expected execution.ErrInvalidBlock", err)
 	}
 	trimmed := f.TrimManifest(1, manifest)
 	if _, err := f.batches.CollectBatches(trimmed, limits, f.GetMaxEntries(1)); err != nil || len(trimmed) != len(manifest)-1 {

@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -141,7 +142,7 @@ func BenchmarkRound(b *testing.B) {
 		batches := backlog[0]
 		backlog = slices.Delete(backlog, 0, 1)
 		keys = append(keys, batches[0].Transactions[0].EntryKey(0))
-		var executed *Execution
+		var executed *execution.Execution
 		watch.measureStep("execute", func() {
 			// This bypasses the limits of a block, so that any size can be measured.
 			prepared := make([]*execution.Batch, len(batches))
@@ -181,11 +182,13 @@ func measureReads(b *testing.B, f *fixture, watch stopwatch, keys []protocol.Tra
 		require.NoError(b, err)
 		account := ledgertest.NewAccount(firm, f.Random.Uint64N(uint64(*accountCountFlag/benchmarkFirmCount)))
 		for name, read := range map[string]func(){
-			"entry":     func() { _, _, err = f.GetEntry(keys[height-1]) },
-			"proof":     func() { _, err = f.GetEntryProof(keys[height-1]) },
-			"account":   func() { _, _, err = f.GetAccount(account) },
-			"feed-100":  func() { _, err = f.ReadFeed(firm, cursor, 100) },
-			"statement": func() { _, err = f.ReadStatement(StatementQuery{Account: account, ToHeight: headHeight, Limit: 100}) },
+			"entry":    func() { _, _, err = f.GetEntry(keys[height-1]) },
+			"proof":    func() { _, err = f.GetEntryProof(keys[height-1]) },
+			"account":  func() { _, _, err = f.GetAccount(account) },
+			"feed-100": func() { _, err = f.ReadFeed(firm, cursor, 100) },
+			"statement": func() {
+				_, err = f.ReadStatement(query.StatementQuery{Account: account, ToHeight: headHeight, Limit: 100})
+			},
 		} {
 			watch.measureStep(name, read)
 			require.NoError(b, err)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -12,8 +13,8 @@ import (
 func (f *fixture) requireBatchLimit(expected int) {
 	f.T.Helper()
 	batches := f.buildSmallBatches(expected + 1)
-	if _, err := f.executeBlock(nil, batches...); !errors.Is(err, ErrInvalidBlock) {
-		f.T.Fatalf("after height %d, %d batches give %v, expected ErrInvalidBlock", f.Head().Header.Height, expected+1, err)
+	if _, err := f.executeBlock(nil, batches...); !errors.Is(err, execution.ErrInvalidBlock) {
+		f.T.Fatalf("after height %d, %d batches give %v, expected execution.ErrInvalidBlock", f.Head().Header.Height, expected+1, err)
 	}
 	if _, err := f.executeBlock(nil, batches[:expected]...); err != nil {
 		f.T.Fatalf("after height %d, %d batches give %v, expected no error", f.Head().Header.Height, expected, err)

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 )
@@ -63,7 +65,7 @@ func (l *Ledger) waitForStates(logger *slog.Logger) error {
 }
 
 // appendChanges follows Store.ReserveAppend.
-func (l *Ledger) appendChanges(head *Head, parent *Registry, executed *Execution) {
+func (l *Ledger) appendChanges(head *execution.Head, parent *registry.Registry, executed *execution.Execution) {
 	if err := l.checkpoints.AppendBlock(head, parent, executed); err != nil {
 		_ = l.fail(fmt.Errorf("write the changes of block %d: %w", executed.Height, err))
 	}

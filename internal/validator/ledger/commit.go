@@ -6,6 +6,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -28,9 +29,9 @@ func (m *commitMark) Code(c *codec.Coder) {
 }
 
 // Commit makes the child of the head durable, and then visible. The caller has verified the certificate and
-// the header. block has its proposed or its stored manifest. A block that is not the head's child gives ErrStaleExecution, and a header that differs
-// from execution gives ErrInvalidBlock; every other error is fatal.
-func (l *Ledger) Commit(block *protocol.CertifiedBlock, execution *Execution) error {
+// the header. block has its proposed or its stored manifest. A block that is not the head's child gives execution.ErrStaleExecution, and a header that differs
+// from execution gives execution.ErrInvalidBlock; every other error is fatal.
+func (l *Ledger) Commit(block *protocol.CertifiedBlock, execution *execution.Execution) error {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
 	if err := l.checkWritable(); err != nil {
@@ -45,17 +46,17 @@ func (l *Ledger) Commit(block *protocol.CertifiedBlock, execution *Execution) er
 	return nil
 }
 
-func (l *Ledger) checkChild(block *protocol.Block, execution *Execution) error {
-	if execution.ParentStateHash != l.head.Header.StateHash || block.Header.Parent != l.head.Hash {
-		return fmt.Errorf("%w: block %d is not a child of block %d", ErrStaleExecution, block.Header.Height, l.head.Header.Height)
+func (l *Ledger) checkChild(block *protocol.Block, executed *execution.Execution) error {
+	if executed.ParentStateHash != l.head.Header.StateHash || block.Header.Parent != l.head.Hash {
+		return fmt.Errorf("%w: block %d is not a child of block %d", execution.ErrStaleExecution, block.Header.Height, l.head.Header.Height)
 	}
-	if !slices.Equal(block.Manifest, execution.ProposedManifest) && !slices.Equal(block.Manifest, execution.Manifest) {
-		return fmt.Errorf("%w: block %d has another manifest than its execution", ErrInvalidBlock, block.Header.Height)
+	if !slices.Equal(block.Manifest, executed.ProposedManifest) && !slices.Equal(block.Manifest, executed.Manifest) {
+		return fmt.Errorf("%w: block %d has another manifest than its execution", execution.ErrInvalidBlock, block.Header.Height)
 	}
-	return execution.CheckHeader(&block.Header)
+	return executed.CheckHeader(&block.Header)
 }
 
-func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *Execution) (err error) {
+func (l *Ledger) commitBlock(block *protocol.CertifiedBlock, execution *execution.Execution) (err error) {
 	record := &blocklog.Record{CertifiedBlock: *block}
 	record.Manifest = execution.Manifest
 	if record.BatchAddresses, err = l.batches.WriteBlockBatches(execution); err != nil {
@@ -96,9 +97,9 @@ func (l *Ledger) markSegmentUsed(address store.Address) error {
 }
 
 // applyBlock makes a durable block the head. Address 0 means that it is in a history segment. It needs l.commitMutex.
-func (l *Ledger) applyBlock(record *blocklog.Record, address store.Address, executed *Execution) error {
+func (l *Ledger) applyBlock(record *blocklog.Record, address store.Address, executed *execution.Execution) error {
 	registry, parentRegistry := executed.Registry, l.head.Registry
-	head := &Head{Header: record.Header, Hash: record.Header.Hash(l.network), Registry: registry}
+	head := &execution.Head{Header: record.Header, Hash: record.Header.Hash(l.network), Registry: registry}
 	if registry.NextSnapshotEpoch != parentRegistry.NextSnapshotEpoch {
 		if err := l.index.WriteSnapshot(registry.NextSnapshotEpoch, registry.NextSnapshot); err != nil {
 			return err

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -197,12 +199,12 @@ func TestRepairRefusesOtherContent(t *testing.T) {
 	otherHeader.Header.Period++
 	otherManifest.Manifest = blocks[1].Manifest
 	for _, block := range []*protocol.CertifiedBlock{&otherHeader, &otherManifest} {
-		if err := f.Repairer.RepairBlock(block); !errors.Is(err, ErrInvalidBlock) {
-			t.Errorf("RepairBlock gives %v, expected ErrInvalidBlock", err)
+		if err := f.Repairer.RepairBlock(block); !errors.Is(err, execution.ErrInvalidBlock) {
+			t.Errorf("RepairBlock gives %v, expected execution.ErrInvalidBlock", err)
 		}
 	}
-	if err := f.Repairer.RepairBatch(1, blocks[1].batches[0].Encoded); !errors.Is(err, ErrNotFound) {
-		t.Errorf("RepairBatch gives %v, expected ErrNotFound", err)
+	if err := f.Repairer.RepairBatch(1, blocks[1].batches[0].Encoded); !errors.Is(err, blocklog.ErrNotFound) {
+		t.Errorf("RepairBatch gives %v, expected blocklog.ErrNotFound", err)
 	}
 	require.NoError(t, errors.Join(checkBlocks(f, blocks), f.Err()))
 }
@@ -217,7 +219,7 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 		t.Fatalf("height is %d, expected 12, because block 1 is below the restart point", height)
 	}
 	require.WaitUntil(t, "the scrub finds damage", func() bool { return len(f.Repairer.DamageFound()) > 0 })
-	if damaged := f.Repairer.ListDamage(); !slices.Equal(damaged, []Damage{{Height: 1, Batch: blocks[0].Manifest[0]}}) {
+	if damaged := f.Repairer.ListDamage(); !slices.Equal(damaged, []blocklog.Damage{{Height: 1, Batch: blocks[0].Manifest[0]}}) {
 		t.Fatalf("damage is %v, expected the first batch", damaged)
 	}
 }
@@ -380,6 +382,6 @@ func TestOnlyInitGivesADirectoryThatIsNotEmpty(t *testing.T) {
 }
 
 func isDamageError(err error) bool {
-	_, isDamage := errors.AsType[*DamageError](err)
+	_, isDamage := errors.AsType[*blocklog.DamageError](err)
 	return isDamage
 }

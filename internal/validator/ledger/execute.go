@@ -7,15 +7,15 @@ import (
 )
 
 // Execute executes a child of parent, or of the head if parent is nil, and changes nothing. parent is the
-// head's execution or descends from the head; otherwise the error is ErrStaleExecution. The other errors
-// are *MissingBatchesError, ErrInvalidBlock, protocol.ErrUnsupportedVersion and storage failures.
-func (l *Ledger) Execute(parent *Execution, timestamp protocol.Time, manifest protocol.Manifest) (*Execution, error) {
+// head's execution or descends from the head; otherwise the error is execution.ErrStaleExecution. The other errors
+// are *MissingBatchesError, execution.ErrInvalidBlock, protocol.ErrUnsupportedVersion and storage failures.
+func (l *Ledger) Execute(parent *execution.Execution, timestamp protocol.Time, manifest protocol.Manifest) (*execution.Execution, error) {
 	limits, maxEntries := l.getChildLimits(parent)
 	batches, err := l.batches.CollectBatches(manifest, limits, maxEntries)
 	if err != nil {
 		return nil, err
 	}
-	executed, _, err := readExactly(l.headTracker, func(view *index.View, head *Head) (*Execution, error) {
+	executed, _, err := readExactly(l.headTracker, func(view *index.View, head *execution.Head) (*execution.Execution, error) {
 		return l.executor.Execute(l.newState(view, head), parent, timestamp, batches)
 	})
 	return executed, err
@@ -37,15 +37,15 @@ func (l *Ledger) findOriginalBlockHash(position protocol.Position) (protocol.Has
 }
 
 // GetAllowances returns the buckets at the head. After a read error, which execution reports, none is exhausted.
-func (l *Ledger) GetAllowances() *Allowances {
+func (l *Ledger) GetAllowances() *execution.Allowances {
 	if cached := l.allowances.Load(); cached != nil && cached.Head == l.Head() {
 		return cached
 	}
-	loaded, _, err := readExactly(l.headTracker, func(view *index.View, head *Head) (*Allowances, error) {
+	loaded, _, err := readExactly(l.headTracker, func(view *index.View, head *execution.Head) (*execution.Allowances, error) {
 		return l.executor.ReadAllowances(l.newState(view, head))
 	})
 	if err != nil {
-		return new(Allowances)
+		return new(execution.Allowances)
 	}
 	l.allowances.Store(loaded)
 	return loaded
@@ -62,7 +62,7 @@ func (l *Ledger) GetMaxEntries(height uint64) int {
 }
 
 // getChildLimits returns the limits of a child of parent, or of the head if parent is nil.
-func (l *Ledger) getChildLimits(parent *Execution) (limits protocol.BlockLimits, maxEntries int) {
+func (l *Ledger) getChildLimits(parent *execution.Execution) (limits protocol.BlockLimits, maxEntries int) {
 	head := l.Head()
 	parentRegistry, parentHeight := head.Registry, head.Header.Height
 	if parent != nil {
@@ -74,7 +74,7 @@ func (l *Ledger) getChildLimits(parent *Execution) (limits protocol.BlockLimits,
 
 // GetAgentTotal returns how much of its daily limit the settlement agent of currency has used for kind, on the head's UTC day.
 func (l *Ledger) GetAgentTotal(kind protocol.TransferKind, currency protocol.Currency) (protocol.Amount, error) {
-	total, _, err := readExactly(l.headTracker, func(view *index.View, head *Head) (protocol.Amount, error) {
+	total, _, err := readExactly(l.headTracker, func(view *index.View, head *execution.Head) (protocol.Amount, error) {
 		return execution.ReadAgentTotal(l.newState(view, head), kind, currency)
 	})
 	return total, err

@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -99,16 +101,16 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 			t.Errorf("%s gives %v, expected %v", name, err, expected)
 		}
 	}
-	requireError("altered header", f.Commit(&altered, loser), ErrInvalidBlock)
+	requireError("altered header", f.Commit(&altered, loser), execution.ErrInvalidBlock)
 	f.commitBatches()
-	requireError("commit of a competing block", f.Commit(loserBlock, loser), ErrStaleExecution)
+	requireError("commit of a competing block", f.Commit(loserBlock, loser), execution.ErrStaleExecution)
 	_, err = f.Execute(loser, 5000, nil)
-	requireError("child of a competing block", err, ErrStaleExecution)
+	requireError("child of a competing block", err, execution.ErrStaleExecution)
 	_, err = f.Execute(nil, ledgertest.GetTimestamp(1), nil)
-	requireError("timestamp of the parent", err, ErrInvalidBlock)
+	requireError("timestamp of the parent", err, execution.ErrInvalidBlock)
 	_, err = f.Execute(nil, 5000, protocol.Manifest{batch.Hash, batch.Hash})
-	requireError("repeated batch", err, ErrInvalidBlock)
-	var missing *MissingBatchesError
+	requireError("repeated batch", err, execution.ErrInvalidBlock)
+	var missing *batchstore.MissingBatchesError
 	if _, err = f.Execute(nil, 5000, protocol.Manifest{batch.Hash, absent.Hash}); !errors.As(err, &missing) || !slices.Equal(missing.Hashes, []protocol.Hash{absent.Hash}) {
 		t.Errorf("a missing batch gives %v", err)
 	}
@@ -119,7 +121,7 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 		oversized = append(oversized, f.BuildRandomBatch(60, protocol.MaxReferenceBytes))
 	}
 	_, err = f.executeBlock(nil, oversized...)
-	requireError("oversized block", err, ErrInvalidBlock)
+	requireError("oversized block", err, execution.ErrInvalidBlock)
 	require.NoError(t, f.Err())
 }
 
@@ -178,14 +180,14 @@ func TestReadsDuringCommitsAreConsistentAtOneHeight(t *testing.T) {
 	var readers sync.WaitGroup
 	for firm := range protocol.FirmID(3) {
 		readers.Go(func() {
-			var feed []Movement
-			for cursor, height := Cursor(0), uint64(0); height < 60; {
+			var feed []query.Movement
+			for cursor, height := query.Cursor(0), uint64(0); height < 60; {
 				if _, err := f.WaitForHeight(context.Background(), height+1); err != nil {
 					t.Error(err)
 					return
 				}
 				account, head, accountErr := f.GetAccount(ledgertest.NewAccount(firm, 0))
-				statement, statementErr := f.ReadStatement(StatementQuery{Account: account.ID, ToHeight: head.Header.Height})
+				statement, statementErr := f.ReadStatement(query.StatementQuery{Account: account.ID, ToHeight: head.Header.Height})
 				page, pageErr := f.ReadFeed(firm, cursor, query.MaxPageMovements)
 				balance := expected.getBalanceBefore(account.ID, head.Header.Height+1)
 				if err := errors.Join(accountErr, statementErr, pageErr); err != nil || account.Balance != balance || statement.ClosingBalance != balance {
@@ -194,7 +196,7 @@ func TestReadsDuringCommitsAreConsistentAtOneHeight(t *testing.T) {
 				}
 				feed, cursor, height = append(feed, page.Movements...), page.Next, page.Head.Header.Height
 			}
-			if !slices.EqualFunc(feed, expected.selectMovements(func(m Movement) bool { return m.Account.Firm() == firm }), func(left, right Movement) bool { return left.Position == right.Position }) {
+			if !slices.EqualFunc(feed, expected.selectMovements(func(m query.Movement) bool { return m.Account.Firm() == firm }), func(left, right query.Movement) bool { return left.Position == right.Position }) {
 				t.Errorf("the feed of firm %d has a gap or a repetition", firm)
 			}
 		})

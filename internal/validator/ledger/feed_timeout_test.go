@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 )
 
@@ -24,11 +25,11 @@ func TestPagesOfAnArchivedFeedEndInTimeAndHaveEveryMovement(t *testing.T) {
 		f.reopen()
 		f.useStore(store)
 		store.beforeRead = func(context.Context) error { time.Sleep(roundTrip); return nil }
-		var actual, expected []Cursor
+		var actual, expected []query.Cursor
 		for _, movement := range require.Value(h.ReadFeed(0, 0, 10_000)).Movements {
 			expected = append(expected, movement.Cursor)
 		}
-		for page := (&MovementPage{HasMore: true}); page.HasMore; {
+		for page := (&query.MovementPage{HasMore: true}); page.HasMore; {
 			startTime := time.Now()
 			if page = require.Value(f.ReadFeed(0, page.Next, 10_000)); time.Since(startTime) > clientTimeout || len(page.Movements) == 0 {
 				t.Fatalf("a page has %d movements after %v, expected some within %v", len(page.Movements), time.Since(startTime), clientTimeout)

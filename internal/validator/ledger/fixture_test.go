@@ -5,6 +5,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
@@ -26,7 +27,7 @@ type fixture struct {
 	disk *memfs.FS
 }
 
-func (f *fixture) CommitBlock(batches ...*protocol.Batch) []Outcome {
+func (f *fixture) CommitBlock(batches ...*protocol.Batch) []execution.Outcome {
 	f.T.Helper()
 	outcomes, err := f.ListOutcomes(f.commitBatches(batches...).Header.Height)
 	require.NoError(f.T, err)
@@ -85,7 +86,7 @@ func getManifest(batches []*protocol.Batch) (manifest protocol.Manifest) {
 }
 
 // executeBlock adds batches and executes them on parent, or on the head if parent is nil.
-func (f *fixture) executeBlock(parent *Execution, batches ...*protocol.Batch) (*Execution, error) {
+func (f *fixture) executeBlock(parent *execution.Execution, batches ...*protocol.Batch) (*execution.Execution, error) {
 	for _, batch := range batches {
 		if err := f.AddBatch(batch); err != nil {
 			return nil, err
@@ -98,7 +99,7 @@ func (f *fixture) executeBlock(parent *Execution, batches ...*protocol.Batch) (*
 	return f.Execute(parent, ledgertest.GetTimestamp(height), getManifest(batches))
 }
 
-func (f *fixture) buildBlock(execution *Execution) *protocol.CertifiedBlock {
+func (f *fixture) buildBlock(execution *execution.Execution) *protocol.CertifiedBlock {
 	block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Parent: f.Head().Hash}, Manifest: execution.Manifest}}
 	execution.FillHeader(&block.Header)
 	return block

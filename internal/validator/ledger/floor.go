@@ -68,7 +68,7 @@ func (f *floor) getReleasableHeight() uint64 {
 
 // raiseHeight adds the blocks up to height as unchecked.
 func (f *floor) raiseHeight(height uint64) {
-	f.unchecked, f.height = f.unchecked.AddRange(HeightRange{First: f.height + 1, Last: height}), max(f.height, height)
+	f.unchecked, f.height = f.unchecked.AddRange(blocklog.HeightRange{First: f.height + 1, Last: height}), max(f.height, height)
 }
 
 // indexFloor is the index's own record of the blocks whose rows it may lack: those up to height, except retained.
@@ -127,7 +127,7 @@ func (f *floorFile) limitRetained(restartHeight uint64) error {
 	if next.height == 0 {
 		return nil
 	}
-	next.retained = next.retained.RemoveRanges(HeightRange{First: restartHeight + 1, Last: math.MaxUint64})
+	next.retained = next.retained.RemoveRanges(blocklog.HeightRange{First: restartHeight + 1, Last: math.MaxUint64})
 	return f.saveFloor(next)
 }
 
@@ -154,7 +154,7 @@ func (f *floorFile) raiseFloor(headHeight, height uint64) error {
 	if height <= next.height {
 		return nil
 	}
-	next.retained = next.retained.AddRange(HeightRange{First: next.height + 1, Last: headHeight})
+	next.retained = next.retained.AddRange(blocklog.HeightRange{First: next.height + 1, Last: headHeight})
 	next.raiseHeight(height)
 	return f.saveFloor(next)
 }

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -9,16 +11,16 @@ import (
 type headState struct {
 	*index.View
 	ledger *Ledger
-	head   *Head
+	head   *execution.Head
 }
 
-func (l *Ledger) newState(view *index.View, head *Head) *headState {
+func (l *Ledger) newState(view *index.View, head *execution.Head) *headState {
 	return &headState{View: view, ledger: l, head: head}
 }
 
 func (l *Ledger) getState() *headState { return l.newState(l.getView()) }
 
-func (s *headState) GetHead() *Head { return s.head }
+func (s *headState) GetHead() *execution.Head { return s.head }
 
 func (s *headState) HasKey(_ uint64, key protocol.TransferKey) (bool, error) {
 	_, exists, err := s.FindRow(key)
@@ -37,7 +39,7 @@ func (s *headState) GetHistory() (protocol.HistoryFrontier, error) {
 	return s.ledger.accumulator.GetFrontier(s.Height)
 }
 
-func (s *headState) GetCheckpointHash(height uint64, parent *Registry) (protocol.Hash, error) {
+func (s *headState) GetCheckpointHash(height uint64, parent *registry.Registry) (protocol.Hash, error) {
 	hash, err := s.ledger.checkpoints.GetCheckpointHash(s.ledger.background, height, parent.Schedule)
 	return hash, s.ledger.checkCheckpointError(err)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -26,14 +27,14 @@ type headTracker struct {
 	// No holder of headMutex waits for anything.
 	headMutex      sync.Mutex
 	view           *index.View
-	head           *Head
+	head           *execution.Head
 	headTime       time.Time
 	headChanged    chan struct{}
-	recentOutcomes [2][]Outcome // by distance from the head; nil for blocks not applied by this process
+	recentOutcomes [2][]execution.Outcome // by distance from the head; nil for blocks not applied by this process
 }
 
 // Head returns the latest applied block. Only Commit changes it.
-func (t *headTracker) Head() *Head {
+func (t *headTracker) Head() *execution.Head {
 	t.headMutex.Lock()
 	defer t.headMutex.Unlock()
 	return t.head
@@ -56,7 +57,7 @@ func (t *headTracker) GetStoredHeight() uint64 {
 }
 
 // WaitForHeight returns the head once it has at least height.
-func (t *headTracker) WaitForHeight(ctx context.Context, height uint64) (*Head, error) {
+func (t *headTracker) WaitForHeight(ctx context.Context, height uint64) (*execution.Head, error) {
 	for {
 		t.headMutex.Lock()
 		head, changed := t.head, t.headChanged
@@ -69,39 +70,41 @@ func (t *headTracker) WaitForHeight(ctx context.Context, height uint64) (*Head, 
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-t.closed:
-			return nil, ErrClosed
+			return nil, query.ErrClosed
 		}
 	}
 }
 
 // getView returns the head with its view of the index.
-func (t *headTracker) getView() (*index.View, *Head) {
+func (t *headTracker) getView() (*index.View, *execution.Head) {
 	t.headMutex.Lock()
 	defer t.headMutex.Unlock()
 	return t.view, t.head
 }
 
 // readExactly returns the result of read at the head. It repeats a call that later commits may have affected.
-func readExactly[Result any](t *headTracker, read func(*index.View, *Head) (Result, error)) (Result, *Head, error) {
+func readExactly[Result any](t *headTracker, read func(*index.View, *execution.Head) (Result, error)) (Result, *execution.Head, error) {
 	for {
 		view, head := t.getView()
 		result, err := read(view, head)
-		if view.IsExact() && (!errors.Is(err, ErrStaleExecution) || t.Head() == head) {
+		if view.IsExact() && (!errors.Is(err, execution.ErrStaleExecution) || t.Head() == head) {
 			return result, head, err
 		}
 	}
 }
 
-func (t *headTracker) findBalance(account protocol.AccountID) (execution.StoredBalance, *Head, error) {
-	return readExactly(t, func(view *index.View, _ *Head) (execution.StoredBalance, error) { return view.FindBalance(account) })
+func (t *headTracker) findBalance(account protocol.AccountID) (execution.StoredBalance, *execution.Head, error) {
+	return readExactly(t, func(view *index.View, _ *execution.Head) (execution.StoredBalance, error) {
+		return view.FindBalance(account)
+	})
 }
 
-func (t *headTracker) readCounter(counter execution.Counter) (protocol.Amount, *Head, error) {
-	return readExactly(t, func(view *index.View, _ *Head) (protocol.Amount, error) { return counter.ReadTotal(view) })
+func (t *headTracker) readCounter(counter execution.Counter) (protocol.Amount, *execution.Head, error) {
+	return readExactly(t, func(view *index.View, _ *execution.Head) (protocol.Amount, error) { return counter.ReadTotal(view) })
 }
 
 // findRecentOutcomes returns nil unless the outcomes of the block at height are in memory.
-func (t *headTracker) findRecentOutcomes(height uint64) []Outcome {
+func (t *headTracker) findRecentOutcomes(height uint64) []execution.Outcome {
 	t.headMutex.Lock()
 	defer t.headMutex.Unlock()
 	if distance := t.head.Header.Height - height; distance < uint64(len(t.recentOutcomes)) {
@@ -131,7 +134,7 @@ func (t *headTracker) getResultCounts() map[protocol.Result]uint64 {
 }
 
 // advanceHead makes a durable block the head. resultCounts counts its outcomes by result.
-func (t *headTracker) advanceHead(head *Head, view *index.View, outcomes []Outcome, resultCounts *[256]uint64) {
+func (t *headTracker) advanceHead(head *execution.Head, view *index.View, outcomes []execution.Outcome, resultCounts *[256]uint64) {
 	t.storedMutex.Lock()
 	defer t.storedMutex.Unlock()
 	t.publishHead(head, view, outcomes)
@@ -145,7 +148,7 @@ func (t *headTracker) advanceHead(head *Head, view *index.View, outcomes []Outco
 }
 
 // publishHead shows a block to readers, and wakes the waiters.
-func (t *headTracker) publishHead(head *Head, view *index.View, outcomes []Outcome) {
+func (t *headTracker) publishHead(head *execution.Head, view *index.View, outcomes []execution.Outcome) {
 	t.headMutex.Lock()
 	defer t.headMutex.Unlock()
 	copy(t.recentOutcomes[1:], t.recentOutcomes[:])

@@ -17,6 +17,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
@@ -72,7 +73,7 @@ func describeBlocks(f *fixture, lastHeight uint64) (string, error) {
 	var text strings.Builder
 	for height := uint64(1); height <= lastHeight; height++ {
 		outcomes, err := f.ListOutcomes(height)
-		statement, statementErr := f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(0, height%20), FromHeight: height, ToHeight: lastHeight, Limit: 1000})
+		statement, statementErr := f.ReadStatement(query.StatementQuery{Account: ledgertest.NewAccount(0, height%20), FromHeight: height, ToHeight: lastHeight, Limit: 1000})
 		if err = errors.Join(err, statementErr); err == nil && len(outcomes) > 0 {
 			_, err = f.ReadRowPart(height, 0)
 		}
@@ -321,8 +322,8 @@ func TestObjectsOfAnAbandonedHistoryAreNeverReadAndAreReplaced(t *testing.T) {
 		abandoned.runHistoryFor(time.Minute, newNetworkPeers())
 		f := h.openSynced(0)
 		objects.connectValidator(f)
-		query := StatementQuery{Account: ledgertest.NewAccount(3, 9), FromHeight: 13, ToHeight: 64, Limit: 1}
-		if statement, err := f.ReadStatement(query); !errors.Is(err, ErrHistoryUnavailable) {
+		request := query.StatementQuery{Account: ledgertest.NewAccount(3, 9), FromHeight: 13, ToHeight: 64, Limit: 1}
+		if statement, err := f.ReadStatement(request); !errors.Is(err, query.ErrHistoryUnavailable) {
 			t.Fatalf("the statement is %+v with error %v, expected ErrHistoryUnavailable", statement, err)
 		}
 		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))

@@ -12,6 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
@@ -180,7 +181,7 @@ func (m *importer) IndexKeys(ctx context.Context, endRow uint64) error {
 	return m.index.IndexKeys(ctx, endRow)
 }
 
-func (m *importer) AddRecord(record *statesync.Record, executed *Execution) error {
+func (m *importer) AddRecord(record *statesync.Record, executed *execution.Execution) error {
 	stored, address, err := m.findStoredBlock(record.Height, record.Hash)
 	if err := errors.Join(err, m.addSnapshot(record.Height, record.NextSnapshot)); err != nil {
 		return err
@@ -253,7 +254,7 @@ func (m *importer) startStateRowWrite() {
 	m.startTableWrite(func() error { return m.index.AddStateRows(rows) })
 }
 
-func (m *importer) SetHead(header *protocol.Header, newRegistry *Registry, mustPersist bool) error {
+func (m *importer) SetHead(header *protocol.Header, newRegistry *registry.Registry, mustPersist bool) error {
 	if len(m.balances) > 0 {
 		m.startBalanceWrite()
 	}
@@ -263,7 +264,7 @@ func (m *importer) SetHead(header *protocol.Header, newRegistry *Registry, mustP
 	if err := m.floor.raiseFloor(m.head.Header.Height, m.summaryHeight); err != nil {
 		return err
 	}
-	m.head = &Head{Header: *header, Hash: header.Hash(m.network), Registry: cmp.Or(newRegistry, m.head.Registry)}
+	m.head = &execution.Head{Header: *header, Hash: header.Hash(m.network), Registry: cmp.Or(newRegistry, m.head.Registry)}
 	m.storedHeight = max(m.storedHeight, header.Height)
 	if mustPersist || m.hasUnlistedRuns {
 		m.startRestartPoint(m.scanStart)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
@@ -155,13 +156,13 @@ func describeAnswers(t *testing.T, f *fixture) string {
 	}
 	for firm := range protocol.FirmID(ledgertest.FirmCount) {
 		movements := require.Value(f.ReadFeed(firm, 0, query.MaxPageMovements)).Movements
-		statement := require.Value(f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(firm, 0), FromHeight: 5, ToHeight: head.Header.Height, Limit: query.MaxPageMovements}))
+		statement := require.Value(f.ReadStatement(query.StatementQuery{Account: ledgertest.NewAccount(firm, 0), FromHeight: 5, ToHeight: head.Header.Height, Limit: query.MaxPageMovements}))
 		for _, movement := range append(movements, statement.Movements...) {
 			fmt.Fprintln(&text, "movement", movement.Cursor, movement.Position, movement.Timestamp, movement.Account, movement.Amount, movement.Balance)
 		}
 		fmt.Fprintln(&text, "statement", statement.OpeningBalance, statement.ClosingBalance)
 	}
-	for page := (&EntryPage{HasMore: true}); page.HasMore; {
+	for page := (&query.EntryPage{HasMore: true}); page.HasMore; {
 		page = require.Value(f.ListProposals(page.Next, query.MaxPageMovements))
 		fmt.Fprintln(&text, "proposals", len(page.Entries), page.Next)
 	}
@@ -201,7 +202,7 @@ func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {
 		if h.importCheckpoint(f); f.Head().Header.Height != 36 {
 			t.Fatalf("from height %d the head is %d, expected 36", height, f.Head().Header.Height)
 		}
-		if missing := f.Repairer.GetMissingRange(); missing != (HeightRange{First: uint64(height) + 1, Last: 36}) {
+		if missing := f.Repairer.GetMissingRange(); missing != (blocklog.HeightRange{First: uint64(height) + 1, Last: 36}) {
 			t.Fatalf("from height %d the missing range is %v", height, missing)
 		}
 		h.requireSameLedger(t, f, expected, fmt.Sprint("from height ", height))
@@ -223,7 +224,7 @@ func TestMissingHistoryIsUnavailableAndPaysOnce(t *testing.T) {
 		"proof": func() error { _, err := f.GetEntryProof(key); return err },
 		"feed":  func() error { _, err := f.ReadFeed(2, 0, 1); return err },
 	} {
-		if missing, isMissing := errors.AsType[*MissingBlockError](read()); !isMissing || missing.Height != 1 || errors.Is(read(), ErrNotFound) {
+		if missing, isMissing := errors.AsType[*blocklog.MissingBlockError](read()); !isMissing || missing.Height != 1 || errors.Is(read(), blocklog.ErrNotFound) {
 			t.Errorf("the %s gives error %v, expected missing block 1", name, read())
 		}
 	}
@@ -238,8 +239,8 @@ func TestMissingHistoryIsUnavailableAndPaysOnce(t *testing.T) {
 	forged := *h.blocks[0].CertifiedBlock
 	forged.Header.EntryCount++
 	for _, err := range []error{f.Repairer.RestoreBlock(&forged, h.blocks[0].batches), f.Repairer.RestoreBlock(h.blocks[0].CertifiedBlock, h.blocks[1].batches)} {
-		if !errors.Is(err, ErrInvalidBlock) {
-			t.Errorf("another block gives error %v, expected ErrInvalidBlock", err)
+		if !errors.Is(err, execution.ErrInvalidBlock) {
+			t.Errorf("another block gives error %v, expected execution.ErrInvalidBlock", err)
 		}
 	}
 }
@@ -313,7 +314,7 @@ func TestRebuildExecutesOnlyTheBlocksAboveAnIntactCheckpoint(t *testing.T) {
 			flipByte(disk, changeDataPath, int(h.checkpoints.GetCertified().ByteCount)-5000)
 		}
 		f := h.openDisk(disk)
-		if height := f.Head().Header.Height; height != variedHeight || f.Repairer.GetMissingRange() != (HeightRange{}) {
+		if height := f.Head().Header.Height; height != variedHeight || f.Repairer.GetMissingRange() != (blocklog.HeightRange{}) {
 			t.Fatalf("the head is %d and the missing range %v, expected %d and none", height, f.Repairer.GetMissingRange(), variedHeight)
 		}
 		scrubAll(f)
@@ -428,14 +429,14 @@ func TestWrongValuesWithValidChecksumsAreFoundAndRepaired(t *testing.T) {
 func TestHeaderWithAnotherCheckpointIsInvalid(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	f.commitRandomBlocks(2 * ledgertest.EpochRounds)
-	execution := require.Value(f.executeBlock(nil))
-	block := f.buildBlock(execution)
+	executed := require.Value(f.executeBlock(nil))
+	block := f.buildBlock(executed)
 	if block.Header.CheckpointHash == f.Head().Header.CheckpointHash {
 		t.Fatal("block 9 commits to no later checkpoint than block 8")
 	}
 	block.Header.CheckpointHash = f.Head().Header.CheckpointHash
-	if err := f.Commit(block, execution); !errors.Is(err, ErrInvalidBlock) {
-		t.Errorf("error is %v, expected ErrInvalidBlock", err)
+	if err := f.Commit(block, executed); !errors.Is(err, execution.ErrInvalidBlock) {
+		t.Errorf("error is %v, expected execution.ErrInvalidBlock", err)
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -22,7 +24,7 @@ func (l *Ledger) checkIndexOrigin(postingRuns []sortedruns.RunInfo) error {
 		return err
 	}
 	current := l.floor.getFloor()
-	for _, heights := range current.retained.AddRange(HeightRange{First: current.height + 1, Last: l.view.Height}) {
+	for _, heights := range current.retained.AddRange(blocklog.HeightRange{First: current.height + 1, Last: l.view.Height}) {
 		if err := l.checkFirstRow(heights); err != nil {
 			return err
 		}
@@ -37,10 +39,10 @@ func (l *Ledger) checkIndexOrigin(postingRuns []sortedruns.RunInfo) error {
 
 // checkFirstPosting reports damage if a row of heights that has a posting precedes every run. Commit 6024621 drops the first runs
 // up to the floor, also those of retained blocks, and frees their rows only if the file system can punch holes.
-func (l *Ledger) checkFirstPosting(heights HeightRange, postingRuns []sortedruns.RunInfo) error {
-	lowestCursor := Cursor(math.MaxUint64)
+func (l *Ledger) checkFirstPosting(heights blocklog.HeightRange, postingRuns []sortedruns.RunInfo) error {
+	lowestCursor := query.Cursor(math.MaxUint64)
 	for _, run := range postingRuns {
-		lowestCursor = min(lowestCursor, Cursor(run.MinValue))
+		lowestCursor = min(lowestCursor, query.Cursor(run.MinValue))
 	}
 	first, firstErr := l.index.ReadBlockRow(heights.First)
 	last, lastErr := l.index.ReadBlockRow(heights.Last)
@@ -69,7 +71,7 @@ func (l *Ledger) mayHavePosting(row *execution.EntryRow) bool {
 }
 
 // checkFirstRow reads the first entry row of heights, which fails its checksum if the index has freed it or never had it.
-func (l *Ledger) checkFirstRow(heights HeightRange) error {
+func (l *Ledger) checkFirstRow(heights blocklog.HeightRange) error {
 	first, err := l.index.ReadBlockRow(heights.First)
 	if err != nil {
 		return err

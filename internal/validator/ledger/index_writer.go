@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
@@ -38,7 +39,7 @@ func (w *indexWriter) isRestartPointDue(view *index.View, limits *limits) bool {
 
 // startRestartPoint completes and writes state, which like view and pending is that of head. waitForLogEndRead must precede the next
 // append to checkpoints.
-func (w *indexWriter) startRestartPoint(view *index.View, head *Head, state *restartPoint, pending *pendingList, checkpoints *statesync.Store) {
+func (w *indexWriter) startRestartPoint(view *index.View, head *execution.Head, state *restartPoint, pending *pendingList, checkpoints *statesync.Store) {
 	var certified changelog.Checkpoint
 	logEndRead := make(chan struct{})
 	w.logEndRead = logEndRead

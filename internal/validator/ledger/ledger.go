@@ -83,7 +83,7 @@ type Ledger struct {
 	executor    *execution.Executor
 	accumulator *accumulator.Tree
 	checkpoints *statesync.Store
-	allowances  atomic.Pointer[Allowances] // of a recent head
+	allowances  atomic.Pointer[execution.Allowances] // of a recent head
 	// unscannedHeight is the head's at Open until scrubLostFiles has ended, and then 0.
 	unscannedHeight atomic.Uint64
 	// isReplayDeferred does not change after Open.
@@ -115,7 +115,7 @@ func Open(fileSystem vfs.FS, path string, genesis *protocol.Genesis, logger *slo
 // Options are the optional arguments of OpenWithOptions.
 type Options struct {
 	Logger *slog.Logger
-	// Context, unless nil, ends the recovery of a directory that has blocks, which can be a long rebuild. The error is then ErrClosed.
+	// Context, unless nil, ends the recovery of a directory that has blocks, which can be a long rebuild. The error is then query.ErrClosed.
 	Context context.Context
 	// DeferredReplayBlocks, unless 0, is the number of blocks from which a rebuild is better served by a peer's checkpoint.
 	// See IsReplayDeferred.
@@ -137,7 +137,7 @@ func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, l
 	l, err := attemptOpen(fileSystem, path, genesis, limits, options, false)
 	// A stored block was certified, so an execution that differs from it shows a wrong index. The first rebuild can find
 	// that the stored state is damaged too.
-	for rebuildCount := 0; rebuildCount < 2 && (errors.Is(err, ErrIndexDamaged) || errors.Is(err, ErrInvalidBlock)); rebuildCount++ {
+	for rebuildCount := 0; rebuildCount < 2 && (errors.Is(err, ErrIndexDamaged) || errors.Is(err, execution.ErrInvalidBlock)); rebuildCount++ {
 		options.Logger.Warn("index is damaged", "error", err)
 		l, err = attemptOpen(fileSystem, path, genesis, limits, options, true)
 	}
@@ -166,7 +166,7 @@ func attemptOpen(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limi
 	l.accumulator = accumulator.NewTree(l.network, l.readBlockHashes, fileSystem, filepath.Join(directory.getPath(indexName), accumulatorName))
 	if err := l.recoverState(options, forcesRebuild); err != nil {
 		if l.background.Err() != nil {
-			err = ErrClosed
+			err = query.ErrClosed
 		}
 		l.Close()
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 )
 
@@ -40,7 +41,7 @@ func (l *lifecycle) Err() error { return context.Cause(l.failure) }
 // fail records err as fatal, unless the ledger is closed, and returns it.
 func (l *lifecycle) fail(err error) error {
 	if l.background.Err() != nil {
-		return fmt.Errorf("%w: %w", ErrClosed, err)
+		return fmt.Errorf("%w: %w", query.ErrClosed, err)
 	}
 	l.markFailure(err)
 	return err
@@ -58,7 +59,7 @@ func (l *lifecycle) sleep(duration time.Duration) bool {
 
 func (l *lifecycle) checkWritable() error {
 	if l.background.Err() != nil {
-		return ErrClosed
+		return query.ErrClosed
 	}
 	return l.Err()
 }

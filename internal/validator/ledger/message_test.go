@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
@@ -17,7 +18,7 @@ func (f *fixture) requireMessageFeeds(expected map[protocol.FirmID][]protocol.Tr
 	f.T.Helper()
 	for firm := range protocol.FirmID(ledgertest.FirmCount) {
 		var ids []protocol.TransferID
-		for page := (&EntryPage{HasMore: true}); page.HasMore; {
+		for page := (&query.EntryPage{HasMore: true}); page.HasMore; {
 			page = require.Value(f.ReadMessageFeed(firm, page.Next, 7))
 			for _, entry := range page.Entries {
 				proof := require.Value(f.GetEntryProof(entry.Key))

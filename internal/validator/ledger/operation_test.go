@@ -9,6 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -61,8 +62,8 @@ func TestRegistryChangeReachesTheSnapshotTwoEpochsLater(t *testing.T) {
 			t.Errorf("epoch %d has the changes at the wrong time", epoch)
 		}
 	}
-	if _, err := f.GetSnapshot(9); !errors.Is(err, ErrNotFound) {
-		t.Errorf("a snapshot that is not yet fixed gives %v, expected ErrNotFound", err)
+	if _, err := f.GetSnapshot(9); !errors.Is(err, blocklog.ErrNotFound) {
+		t.Errorf("a snapshot that is not yet fixed gives %v, expected blocklog.ErrNotFound", err)
 	}
 }
 

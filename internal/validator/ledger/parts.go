@@ -11,7 +11,7 @@ import (
 )
 
 // connectParts creates the parts that need the open log, index and checkpoints. It does no I/O.
-func (l *Ledger) connectParts(missingHeights HeightRange) {
+func (l *Ledger) connectParts(missingHeights blocklog.HeightRange) {
 	l.blocks = blocklog.New(blocklog.Config{
 		Records: l.log, Index: l.index, Network: l.network, GetHead: l.Head, LocateBlock: l.locateBlock, GetFloor: l.floor.getHeight,
 		ForgetBatch: func(hash protocol.Hash) { l.batches.ForgetCertified(hash) },

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -31,7 +32,7 @@ func TestSettlementOfAnArchivedPaymentIsAPlainMovementThatCanBeReturned(t *testi
 	// The return pays for the second queued payment.
 	f.RequireResults([]protocol.Result{protocol.ResultReturnExceedsOriginal, settled, settled}, f.BuildReturn(original, 1201), f.BuildReturn(original, 100))
 	var lines []string
-	for _, movement := range require.Value(f.ReadStatement(StatementQuery{Account: payee, FromHeight: 1, ToHeight: 42, Limit: 9})).Movements {
+	for _, movement := range require.Value(f.ReadStatement(query.StatementQuery{Account: payee, FromHeight: 1, ToHeight: 42, Limit: 9})).Movements {
 		require.NoError(t, movement.Transfer.Validate())
 		lines = append(lines, fmt.Sprint(movement.Position, " ", movement.Transfer.Kind, " ", movement.Amount, movement.Balance, " ", string(movement.Transfer.Reference)))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 )
 
@@ -32,7 +33,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 		defer func() {
 			if !stop() {
 				l.stopBackground()
-				err = ErrClosed
+				err = query.ErrClosed
 			}
 		}()
 	}
@@ -58,7 +59,7 @@ func (l *Ledger) recoverState(options Options, forcesRebuild bool) (err error) {
 	}
 	l.connectParts(state.missingHeights)
 	height := state.header.Height
-	l.head = &Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
+	l.head = &execution.Head{Header: state.header, Hash: state.header.Hash(l.network), Registry: state.registry}
 	l.highestBatchAddress = state.highestBatchAddress
 	if err := l.checkSnapshotFiles(); err != nil {
 		return err
@@ -172,7 +173,7 @@ func (l *Ledger) loadRecentBatches() error {
 	for height := max(headHeight-min(headHeight, recentBlocksAtOpen), l.floor.getHeight()) + 1; height <= headHeight; height++ {
 		if record, err := l.blocks.ReadRecord(height); err == nil {
 			l.batches.MarkCertified(record)
-		} else if !IsBlockUnavailable(err) {
+		} else if !query.IsBlockUnavailable(err) {
 			return err
 		}
 	}

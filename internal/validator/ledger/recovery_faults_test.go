@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -77,8 +78,8 @@ func TestCanceledRebuildEndsAndLosesNothing(t *testing.T) {
 		if err == nil {
 			opened.Close()
 		}
-		if !errors.Is(err, ErrClosed) || blockCount.Load() != 5 {
-			t.Fatalf("the rebuild gives error %v after %d blocks, expected ErrClosed after 5", err, blockCount.Load())
+		if !errors.Is(err, query.ErrClosed) || blockCount.Load() != 5 {
+			t.Fatalf("the rebuild gives error %v after %d blocks, expected query.ErrClosed after 5", err, blockCount.Load())
 		}
 		if describeAnswers(t, h.openDisk(f.disk.Crash(nil))) != expected {
 			t.Error("the answers differ after the next start")

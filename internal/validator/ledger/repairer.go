@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -30,13 +31,13 @@ type Repairer struct {
 
 // ListDamage returns the known damaged objects at or below the head, in ascending height order, each
 // block before its batches.
-func (r *Repairer) ListDamage() []Damage { return r.blocks.Damaged.ListObjects() }
+func (r *Repairer) ListDamage() []blocklog.Damage { return r.blocks.Damaged.ListObjects() }
 
 // DamageFound receives a value after ListDamage has grown. It is for one receiver.
 func (r *Repairer) DamageFound() <-chan struct{} { return r.blocks.Damaged.Found() }
 
 // GetMissingRange returns a range that includes every applied block that the log lacks. Only Open widens it.
-func (r *Repairer) GetMissingRange() HeightRange { return r.blocks.Missing.GetRange() }
+func (r *Repairer) GetMissingRange() blocklog.HeightRange { return r.blocks.Missing.GetRange() }
 
 // TakeMissingBlocks returns the heights that RestoreBlock should get next, as blocklog.MissingBlocks.TakeHeights.
 func (r *Repairer) TakeMissingBlocks(count int) ([]uint64, error) {
@@ -46,26 +47,26 @@ func (r *Repairer) TakeMissingBlocks(count int) ([]uint64, error) {
 func (r *Repairer) checkRepairable(height uint64) error {
 	if height <= r.floor.getHeight() || height > r.heads.Head().Header.Height {
 		r.blocks.Damaged.RemoveUpTo(r.floor.getHeight())
-		return fmt.Errorf("block %d: %w", height, ErrNotFound)
+		return fmt.Errorf("block %d: %w", height, blocklog.ErrNotFound)
 	}
 	return r.lifecycle.checkWritable()
 }
 
-// RepairBlock replaces the record of an applied block, and then checks its batches. It returns ErrInvalidBlock
+// RepairBlock replaces the record of an applied block, and then checks its batches. It returns execution.ErrInvalidBlock
 // unless the header and manifest are the applied ones. The caller verifies the certificate, which may
 // differ from the lost one.
 func (r *Repairer) RepairBlock(block *protocol.CertifiedBlock) error {
 	if err := r.replaceBlockRecord(block); err != nil {
 		return err
 	}
-	r.blocks.Damaged.RemoveObject(Damage{Height: block.Header.Height})
+	r.blocks.Damaged.RemoveObject(blocklog.Damage{Height: block.Header.Height})
 	r.blocks.ScrubBlock(block.Header.Height)
 	return nil
 }
 
 func (r *Repairer) checkReplacement(block *protocol.CertifiedBlock, row *index.BlockRow) error {
 	if block.Header.Hash(r.network) != row.Hash || block.Manifest.Hash(r.network) != block.Header.ManifestHash {
-		return fmt.Errorf("%w: the replacement is not block %d with hash %s", ErrInvalidBlock, block.Header.Height, row.Hash)
+		return fmt.Errorf("%w: the replacement is not block %d with hash %s", execution.ErrInvalidBlock, block.Header.Height, row.Hash)
 	}
 	return nil
 }
@@ -82,7 +83,7 @@ func (r *Repairer) replaceBlockRecord(block *protocol.CertifiedBlock) error {
 		return err
 	}
 	if row.Address == 0 {
-		return &MissingBlockError{Height: height}
+		return &blocklog.MissingBlockError{Height: height}
 	}
 	if err := r.checkReplacement(block, row); err != nil {
 		return err
@@ -100,7 +101,7 @@ func (r *Repairer) replaceBlockRecord(block *protocol.CertifiedBlock) error {
 	return nil
 }
 
-// RepairBatch rewrites a batch of an applied block in place. It returns ErrNotFound unless the block's
+// RepairBatch rewrites a batch of an applied block in place. It returns blocklog.ErrNotFound unless the block's
 // manifest lists the hash of encoded.
 func (r *Repairer) RepairBatch(height uint64, encoded []byte) error {
 	r.commitMutex.Lock()
@@ -119,11 +120,11 @@ func (r *Repairer) RepairBatch(height uint64, encoded []byte) error {
 	if err != nil {
 		return r.lifecycle.fail(fmt.Errorf("repair batch %s of block %d: %w", hash, height, err))
 	}
-	r.blocks.Damaged.RemoveObject(Damage{Height: height, Batch: hash})
+	r.blocks.Damaged.RemoveObject(blocklog.Damage{Height: height, Batch: hash})
 	return nil
 }
 
-// RestoreBlock stores a missing block with its batches, in manifest order. It returns ErrInvalidBlock unless they are the
+// RestoreBlock stores a missing block with its batches, in manifest order. It returns execution.ErrInvalidBlock unless they are the
 // applied ones. The caller verifies the certificate, and restores one height at most once at a time.
 func (r *Repairer) RestoreBlock(block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
 	height := block.Header.Height
@@ -138,7 +139,7 @@ func (r *Repairer) RestoreBlock(block *protocol.CertifiedBlock, batches []*proto
 		return err
 	}
 	if !slices.EqualFunc(block.Manifest, batches, func(hash protocol.Hash, batch *protocol.Batch) bool { return hash == batch.Hash }) {
-		return fmt.Errorf("%w: the batches are not those of block %d", ErrInvalidBlock, height)
+		return fmt.Errorf("%w: the batches are not those of block %d", execution.ErrInvalidBlock, height)
 	}
 	if err := r.writeRestoredBlock(block, batches, row); err != nil {
 		return r.lifecycle.fail(fmt.Errorf("restore block %d: %w", height, err))

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -94,10 +95,10 @@ func BenchmarkReservations(b *testing.B) {
 				for _, batch := range batches {
 					require.NoError(b, l.AddBatch(batch))
 				}
-				var executed *Execution
+				var executed *execution.Execution
 				watch.measureStep("execute", func() { executed = require.Value(l.executeBlock(nil, batches...)) })
 				require.NoError(b, l.Commit(l.buildBlock(executed), executed))
-				if index := slices.IndexFunc(executed.Outcomes, func(outcome Outcome) bool { return outcome.Result.IsRejection() }); index >= 0 {
+				if index := slices.IndexFunc(executed.Outcomes, func(outcome execution.Outcome) bool { return outcome.Result.IsRejection() }); index >= 0 {
 					b.Fatalf("an entry has the outcome %+v", executed.Outcomes[index])
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
@@ -19,14 +20,14 @@ import (
 // recordingChain keeps the blocks that it commits.
 type recordingChain struct{ *variedHistory }
 
-func (c recordingChain) CommitBlock(batches ...*protocol.Batch) []Outcome {
+func (c recordingChain) CommitBlock(batches ...*protocol.Batch) []execution.Outcome {
 	c.blocks = append(c.blocks, c.commitBatches(batches...))
 	return require.Value(c.ListOutcomes(c.Head().Header.Height))
 }
 
 // readPendingFeed returns all of firm's feed of pending transfers, from short pages.
-func (f *fixture) readPendingFeed(firm protocol.FirmID) (entries []*Entry) {
-	for page := (&EntryPage{HasMore: true}); page.HasMore; entries = append(entries, page.Entries...) {
+func (f *fixture) readPendingFeed(firm protocol.FirmID) (entries []*query.Entry) {
+	for page := (&query.EntryPage{HasMore: true}); page.HasMore; entries = append(entries, page.Entries...) {
 		page = require.Value(f.ReadPendingFeed(firm, page.Next, 23))
 	}
 	return entries
@@ -52,7 +53,7 @@ func (f *fixture) requireEndings(m *ledgertest.PendingModel) {
 	for key := range kinds {
 		ending, _, err := f.GetEnding(key)
 		expected, hasEnded := m.Endings[key]
-		if !hasEnded && errors.Is(err, ErrNotFound) {
+		if !hasEnded && errors.Is(err, blocklog.ErrNotFound) {
 			continue
 		}
 		if err != nil || ending.Outcome != expected {
@@ -178,7 +179,7 @@ func TestPostIsAMovementThatCanBeReturned(t *testing.T) {
 	original := protocol.NewOriginalProof(&f.Head().Header, proof)
 	f.RequireResults([]protocol.Result{protocol.ResultReturnExceedsOriginal, protocol.ResultSettled}, f.BuildReturn(original, 301), f.BuildReturn(original, 100))
 	var lines []string
-	for _, movement := range require.Value(f.ReadStatement(StatementQuery{Account: payer, FromHeight: 1, ToHeight: 3, Limit: 9})).Movements {
+	for _, movement := range require.Value(f.ReadStatement(query.StatementQuery{Account: payer, FromHeight: 1, ToHeight: 3, Limit: 9})).Movements {
 		paid := movement.Transfer.GetPaymentKey().ID == reservation.ID || *movement.Transfer.ReturnOf == reservation.ID
 		lines = append(lines, fmt.Sprint(movement.Transfer.Kind, movement.Amount, movement.Balance, paid))
 	}
@@ -190,7 +191,7 @@ func TestPostIsAMovementThatCanBeReturned(t *testing.T) {
 		t.Errorf("the firms have %d and %d rejections, expected only the payee's late post and first return", len(payerRejections), len(payeeRejections))
 	}
 	endingKey := execution.GetEndingKey(reservation.GetPaymentKey())
-	if _, _, err := f.GetEntry(endingKey); !errors.Is(err, ErrNotFound) || f.HasEntry(endingKey) {
+	if _, _, err := f.GetEntry(endingKey); !errors.Is(err, blocklog.ErrNotFound) || f.HasEntry(endingKey) {
 		t.Errorf("the key of the ending gives error %v, expected no entry", err)
 	}
 }

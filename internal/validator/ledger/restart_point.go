@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
@@ -37,7 +38,7 @@ type restartPoint struct {
 	highestBatchAddress store.Address
 	files               index.Files
 	changes             statesync.LogEnd
-	missingHeights      HeightRange
+	missingHeights      blocklog.HeightRange
 	// isEarlier selects the format of earlierRestartPointName, which is only decoded.
 	isEarlier bool
 	// lacksStateTable reports the format of storage version 2 or 3, whose counters are among the balances. It is only decoded.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -68,7 +69,7 @@ func TestRetiredKeyIsVisibleBeforeItsBlockIsCommitted(t *testing.T) {
 		}
 	}
 	require.NoError(t, f.Commit(f.buildBlock(parent), parent))
-	if _, _, err := f.GetEntry(execution.GetRetiredKeyID(f.network, key.PublicKey[:])); !errors.Is(err, ErrNotFound) {
-		t.Errorf("the lookup of a retired key as an entry has error %v, expected %v", err, ErrNotFound)
+	if _, _, err := f.GetEntry(execution.GetRetiredKeyID(f.network, key.PublicKey[:])); !errors.Is(err, blocklog.ErrNotFound) {
+		t.Errorf("the lookup of a retired key as an entry has error %v, expected %v", err, blocklog.ErrNotFound)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -41,12 +42,12 @@ func TestRoundIntervalChangesFromSecondNextEpoch(t *testing.T) {
 func TestExecutionRejectsAnotherRoundInterval(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	f.CommitUntil(ledgertest.EpochRounds)
-	execution := require.Value(f.executeBlock(nil))
+	executed := require.Value(f.executeBlock(nil))
 	var header protocol.Header
-	execution.FillHeader(&header)
+	executed.FillHeader(&header)
 	header.RoundIntervalMillis = 250
-	if err := execution.CheckHeader(&header); !errors.Is(err, ErrInvalidBlock) {
-		t.Errorf("CheckHeader returns %v, expected ErrInvalidBlock", err)
+	if err := executed.CheckHeader(&header); !errors.Is(err, execution.ErrInvalidBlock) {
+		t.Errorf("CheckHeader returns %v, expected execution.ErrInvalidBlock", err)
 	}
 }
 

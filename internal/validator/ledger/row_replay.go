@@ -40,7 +40,7 @@ func (l *Ledger) openScratchLedger() (*Ledger, error) {
 }
 
 // findLedger returns the scratch ledger if that has the blocks of heights, and otherwise nil.
-func (r *rowReplay) findLedger(heights HeightRange) *Ledger {
+func (r *rowReplay) findLedger(heights blocklog.HeightRange) *Ledger {
 	if r.ledger == nil || heights.First <= r.ledger.floor.getHeight() || heights.Last > r.ledger.Head().Header.Height {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -57,7 +58,7 @@ func (s *scrubber) scrubLostFiles(height uint64) error {
 			}
 			for s.blocks.Damaged.IsFull() {
 				if !s.lifecycle.sleep(time.Second) {
-					return ErrClosed
+					return query.ErrClosed
 				}
 			}
 			s.blocks.ScrubBatches(rowHeight, isInTail)

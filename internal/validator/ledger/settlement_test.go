@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -84,7 +85,7 @@ func TestReturnOfAnUncommittedParentHasOneResult(t *testing.T) {
 	childBlock := late.commitBatches(late.BuildBatch(late.BuildReturn(ofSibling, 100), late.BuildReturn(valid, 100)))
 	grandchildBlock := late.commitBatches(late.BuildBatch(late.BuildReturn(valid, 1)))
 
-	var parent *Execution
+	var parent *execution.Execution
 	var results []protocol.Result
 	for _, block := range []testBlock{parentBlock, childBlock, grandchildBlock} {
 		parent = require.Value(early.executeBlock(parent, block.batches...))
@@ -202,8 +203,8 @@ func TestListsHaveEveryRejectionAndProposal(t *testing.T) {
 		rejections, proposals = append(rejections, overdraft.EntryKey(0)), append(proposals, proposal.EntryKey(0))
 	}
 	for _, limit := range []int{1, 5, 100} {
-		listKeys := func(readPage func(Cursor) (*EntryPage, error)) (listed []protocol.TransferKey) {
-			for page := (&EntryPage{HasMore: true}); page.HasMore; {
+		listKeys := func(readPage func(query.Cursor) (*query.EntryPage, error)) (listed []protocol.TransferKey) {
+			for page := (&query.EntryPage{HasMore: true}); page.HasMore; {
 				page = require.Value(readPage(page.Next))
 				for _, entry := range page.Entries {
 					listed = append(listed, entry.Key)
@@ -211,10 +212,10 @@ func TestListsHaveEveryRejectionAndProposal(t *testing.T) {
 			}
 			return listed
 		}
-		if listed := listKeys(func(start Cursor) (*EntryPage, error) { return f.ListRejections(1, start, limit) }); !slices.Equal(listed, rejections) {
+		if listed := listKeys(func(start query.Cursor) (*query.EntryPage, error) { return f.ListRejections(1, start, limit) }); !slices.Equal(listed, rejections) {
 			t.Errorf("limit %d: rejections are %v, expected %v", limit, listed, rejections)
 		}
-		listed := listKeys(func(start Cursor) (*EntryPage, error) { return f.ListProposals(start, limit) })
+		listed := listKeys(func(start query.Cursor) (*query.EntryPage, error) { return f.ListProposals(start, limit) })
 		if len(listed) != len(proposals) || !slices.Equal(listed[:8], proposals[:8]) || !slices.Equal(listed[9:], proposals[9:]) {
 			t.Errorf("limit %d: proposals are %v, expected %v with the activation at index 8", limit, listed, proposals)
 		}
@@ -225,8 +226,8 @@ func TestListedAccountsMatchTheirStatements(t *testing.T) {
 	f := newFixture(t, smallLimits)
 	f.commitRandomBlocks(12)
 	for _, height := range []uint64{0, 3, 11, 12} {
-		var accounts []Account
-		for page := (&AccountPage{Next: ledgertest.NewAccount(1, 0), HasMore: true}); page.HasMore; {
+		var accounts []query.Account
+		for page := (&query.AccountPage{Next: ledgertest.NewAccount(1, 0), HasMore: true}); page.HasMore; {
 			page = require.Value(f.ListAccounts(f.Head().Registry, page.Next, height, 4))
 			accounts = append(accounts, page.Accounts...)
 		}
@@ -234,7 +235,7 @@ func TestListedAccountsMatchTheirStatements(t *testing.T) {
 			t.Fatalf("firm 1 has %d accounts, expected %d", len(accounts), ledgertest.DollarAccountCount+5)
 		}
 		for _, account := range accounts {
-			if expected := require.Value(f.ReadStatement(StatementQuery{Account: account.ID, FromHeight: 1, ToHeight: height})).ClosingBalance; account.Balance != expected {
+			if expected := require.Value(f.ReadStatement(query.StatementQuery{Account: account.ID, FromHeight: 1, ToHeight: height})).ClosingBalance; account.Balance != expected {
 				t.Errorf("%s has balance %d at height %d, expected %d", account.ID, account.Balance, height, expected)
 			}
 		}

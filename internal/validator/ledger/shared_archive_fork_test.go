@@ -14,8 +14,10 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/history"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 )
 
@@ -30,22 +32,22 @@ func (h *variedHistory) openForkedSibling(objects *testArchive) *fixture {
 	return sibling
 }
 
-// requireNoWrongStatement compares the statements of f with those of expected. It accepts ErrHistoryUnavailable.
+// requireNoWrongStatement compares the statements of f with those of expected. It accepts query.ErrHistoryUnavailable.
 func requireNoWrongStatement(t *testing.T, f, expected *fixture) {
 	t.Helper()
-	describeStatement := func(statement *Statement) string {
+	describeStatement := func(statement *query.Statement) string {
 		return fmt.Sprint(statement.OpeningBalance, statement.ClosingBalance, len(statement.Movements))
 	}
 	for number := range uint64(20) {
-		for _, heights := range []HeightRange{{First: 1, Last: 64}, {First: 13, Last: 64}, {First: 21, Last: 24}} {
-			query := StatementQuery{Account: ledgertest.NewAccount(0, number), FromHeight: heights.First, ToHeight: heights.Last, Limit: 1000}
-			statement, err := f.ReadStatement(query)
-			if errors.Is(err, ErrHistoryUnavailable) {
+		for _, heights := range []blocklog.HeightRange{{First: 1, Last: 64}, {First: 13, Last: 64}, {First: 21, Last: 24}} {
+			request := query.StatementQuery{Account: ledgertest.NewAccount(0, number), FromHeight: heights.First, ToHeight: heights.Last, Limit: 1000}
+			statement, err := f.ReadStatement(request)
+			if errors.Is(err, query.ErrHistoryUnavailable) {
 				continue
 			}
 			require.NoError(t, err)
-			if actual, expected := describeStatement(statement), describeStatement(require.Value(expected.ReadStatement(query))); actual != expected {
-				t.Fatalf("the balances and movement count of %+v are %s, expected %s", query, actual, expected)
+			if actual, expected := describeStatement(statement), describeStatement(require.Value(expected.ReadStatement(request))); actual != expected {
+				t.Fatalf("the balances and movement count of %+v are %s, expected %s", request, actual, expected)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/accumulator"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -45,8 +46,8 @@ func TestHistoryRootCoversTheBlocksOfEarlierVersions(t *testing.T) {
 	f.activateVersion2()
 	f.CommitUntil(accumulator.ChunkBlocks - 3*ledgertest.EpochRounds)
 	f.RequireResult(protocol.ResultSettled, f.BuildDescribedProposal(f.DescribeUpgrade(protocol.Version3), 5))
-	if _, err := f.GetHistoryProof(1, f.Head().Header.Height); !errors.Is(err, ErrNotFound) {
-		t.Errorf("a proof against a header of version 2 gives %v, expected ErrNotFound", err)
+	if _, err := f.GetHistoryProof(1, f.Head().Header.Height); !errors.Is(err, blocklog.ErrNotFound) {
+		t.Errorf("a proof against a header of version 2 gives %v, expected blocklog.ErrNotFound", err)
 	}
 	f.CommitUntil(accumulator.ChunkBlocks + 3)
 	f.reopen()

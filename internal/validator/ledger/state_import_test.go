@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/sortedruns"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
@@ -64,11 +66,11 @@ func TestImportedStatePaysOnceAndItsHistoryIsUnavailable(t *testing.T) {
 		"proof": func() error { _, err := f.GetEntryProof(key); return err },
 		"feed":  func() error { _, err := f.ReadFeed(2, 0, 1); return err },
 		"statement": func() error {
-			_, err := f.ReadStatement(StatementQuery{Account: ledgertest.NewAccount(2, 7), FromHeight: 2, ToHeight: longCheckpointHeight, Limit: 1})
+			_, err := f.ReadStatement(query.StatementQuery{Account: ledgertest.NewAccount(2, 7), FromHeight: 2, ToHeight: longCheckpointHeight, Limit: 1})
 			return err
 		},
 	} {
-		if err := read(); !IsBlockUnavailable(err) || errors.Is(err, ErrNotFound) {
+		if err := read(); !query.IsBlockUnavailable(err) || errors.Is(err, blocklog.ErrNotFound) {
 			t.Errorf("the %s gives error %v, expected unavailable history", name, err)
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 )
@@ -51,7 +53,7 @@ func (c *stateChecker) checkStateTable(next *statetable.Key, pause time.Duration
 				*next, s.rowCount = rest.Keys.Start, 0
 			}
 			if !c.lifecycle.sleep(pause) {
-				return ErrClosed
+				return query.ErrClosed
 			}
 		}
 		return nil
@@ -60,7 +62,7 @@ func (c *stateChecker) checkStateTable(next *statetable.Key, pause time.Duration
 
 // compareFirstRows compares the start of page with the index at the head, and removes it from page.
 func (s *stateTableScrub) compareFirstRows(page *statesync.StatePage) error {
-	actualRows, head, err := readExactly(s.heads, func(view *index.View, _ *Head) ([]statetable.Row, error) {
+	actualRows, head, err := readExactly(s.heads, func(view *index.View, _ *execution.Head) ([]statetable.Row, error) {
 		return view.ListStateRows(page.Keys, rowsPerListing, nil)
 	})
 	if err != nil {

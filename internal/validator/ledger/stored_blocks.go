@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 )
 
@@ -38,7 +39,7 @@ func (l *Ledger) scanBlocks(state *restartPoint, orphans *orphanCandidates) (sto
 	blocks := storedBlocks{baseHeight: state.header.Height}
 	err := l.log.Scan(state.scanStart, func(address store.Address, label store.Label) error {
 		if l.background.Err() != nil {
-			return ErrClosed
+			return query.ErrClosed
 		}
 		if label.Kind == blocklog.KindBatch && address > state.highestBatchAddress {
 			orphans.addCandidate(address)

@@ -9,6 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -34,7 +35,7 @@ func (f *fixture) readStoredBlock(height uint64) (block testBlock, byteCount int
 }
 
 func (f *fixture) countUsedAllowance(firm protocol.FirmID) int {
-	state := f.GetAllowances().Get(AllowanceKey{Firm: firm})
+	state := f.GetAllowances().Get(registry.AllowanceKey{Firm: firm})
 	return int(int64(state.Burst) - state.CountRemaining())
 }
 

@@ -93,7 +93,7 @@ func TestHandoffsAreServedWhileTheArchiveIsDown(t *testing.T) {
 			objects.connectValidator(f)
 			for epoch := range lastEpoch {
 				handoff, expectedErr := h.FindHandoff(epoch)
-				if actual, err := f.FindHandoff(epoch); errors.Is(err, ErrNotFound) != (expectedErr != nil) || expectedErr == nil && (err != nil || actual.Header != handoff.Header) {
+				if actual, err := f.FindHandoff(epoch); errors.Is(err, blocklog.ErrNotFound) != (expectedErr != nil) || expectedErr == nil && (err != nil || actual.Header != handoff.Header) {
 					t.Fatalf("%s: the handoff from epoch %d gives error %v or another block, expected error %v", name, epoch, err, expectedErr)
 				}
 			}

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"fmt"
+
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 )
 
 // CheckVersion returns protocol.ErrUnsupportedVersion, with the release to install, if this one cannot execute
 // the child of head.
-func (l *Ledger) CheckVersion(head *Head) error {
+func (l *Ledger) CheckVersion(head *execution.Head) error {
 	err := head.Registry.Version.CheckSupported()
 	if err == nil {
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -44,7 +45,7 @@ func TestClosedAccountTakesNoPaymentAndKeepsItsHistory(t *testing.T) {
 	if state, _, err := f.GetAccount(account); err != nil || !state.IsClosed || state.Balance != 0 {
 		t.Errorf("account is %+v with error %v, expected closed and empty", state, err)
 	}
-	if page := require.Value(f.ReadFeed(1, 0, 10)); !slices.ContainsFunc(page.Movements, func(movement Movement) bool { return movement.Account == account }) {
+	if page := require.Value(f.ReadFeed(1, 0, 10)); !slices.ContainsFunc(page.Movements, func(movement query.Movement) bool { return movement.Account == account }) {
 		t.Errorf("the feed %+v lacks the movement of the closed account", page)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -43,11 +44,11 @@ func TestVersionChangesAtStartOfSecondNextEpoch(t *testing.T) {
 func TestBlockOfAnotherVersionIsInvalid(t *testing.T) {
 	f := newFixtureOfVersion(t, protocol.Version1, smallLimits)
 	f.CommitUntil(ledgertest.EpochRounds)
-	execution := require.Value(f.executeBlock(nil))
-	block := f.buildBlock(execution)
+	executed := require.Value(f.executeBlock(nil))
+	block := f.buildBlock(executed)
 	block.Header.Version = protocol.Version2
-	if err := f.Commit(block, execution); !errors.Is(err, ErrInvalidBlock) {
-		t.Errorf("commit gives %v, expected ErrInvalidBlock", err)
+	if err := f.Commit(block, executed); !errors.Is(err, execution.ErrInvalidBlock) {
+		t.Errorf("commit gives %v, expected execution.ErrInvalidBlock", err)
 	}
 }
 

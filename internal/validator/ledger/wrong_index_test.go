@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
@@ -63,7 +64,7 @@ func TestWrongBalanceWithAValidChecksumIsNeverServed(t *testing.T) {
 }
 
 // alterEntryRow changes the row of a settled or rejected transfer, and gives it a valid checksum.
-func (f *fixture) alterEntryRow(isSettled bool, alter func(row, other *execution.EntryRow)) (expected Outcome) {
+func (f *fixture) alterEntryRow(isSettled bool, alter func(row, other *execution.EntryRow)) (expected execution.Outcome) {
 	rows := require.Value(f.index.ReadEntryRows(0, f.view.RowCount))
 	rowNumber := slices.IndexFunc(rows, func(row execution.EntryRow) bool {
 		return row.IsPayment() && row.Height > 2 && (row.Result == protocol.ResultSettled) == isSettled
@@ -117,7 +118,7 @@ func TestIDThatTheIndexHasLostIsNeverReportedAsUnused(t *testing.T) {
 	key := require.Value(f.index.Keys.Read(0, 1))[0]
 	require.NoError(t, f.index.Keys.Write(0, []protocol.TransferKey{{Firm: 1, ID: protocol.TransferID{1}}}))
 	var violation error
-	if _, _, err := f.GetEntry(key); errors.Is(err, ErrNotFound) {
+	if _, _, err := f.GetEntry(key); errors.Is(err, blocklog.ErrNotFound) {
 		violation = fmt.Errorf("the settled transfer %s is not found until the next comparison", key.ID)
 	}
 	require.ExpectFailure(t, "wrong-index-value", violation)

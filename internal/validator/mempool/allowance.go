@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 )
 
 // maxRetryBytes bounds one firm's pending transactions that were accepted without capacity, because they had no new ID.
@@ -15,14 +16,14 @@ const maxRetryBytes = 256 << 10
 // pendingCharge is what an accepted transaction holds until it is certified, or can take no position.
 type pendingCharge struct {
 	fingerprint      uint64
-	key              ledger.AllowanceKey
+	key              registry.AllowanceKey
 	cost, retryBytes int32
 }
 
 // allowanceError refuses a transaction of a firm that has used its allowance.
 type allowanceError struct {
-	key           ledger.AllowanceKey
-	state         ledger.AllowanceState
+	key           registry.AllowanceKey
+	state         execution.AllowanceState
 	roundInterval time.Duration
 }
 
@@ -43,21 +44,21 @@ func (e *allowanceError) RetryDelay() time.Duration {
 
 // projectAllowance returns a bucket with the submissions that this validator has accepted and no block has
 // charged yet. It needs p.mutex.
-func (p *Pool) projectAllowance(allowances *ledger.Allowances, key ledger.AllowanceKey) ledger.AllowanceState {
+func (p *Pool) projectAllowance(allowances *execution.Allowances, key registry.AllowanceKey) execution.AllowanceState {
 	return allowances.Get(key).WithUseOf(p.acceptedUse[key])
 }
 
 // checkAdmission returns the refusal of a new transaction with key. It needs p.mutex.
-func (p *Pool) checkAdmission(allowances *ledger.Allowances, key ledger.AllowanceKey) error {
-	if state := p.projectAllowance(allowances, key); state.IsExhausted(ledger.StageSubmission) {
+func (p *Pool) checkAdmission(allowances *execution.Allowances, key registry.AllowanceKey) error {
+	if state := p.projectAllowance(allowances, key); state.IsExhausted(execution.StageSubmission) {
 		return &allowanceError{key: key, state: state, roundInterval: p.getRoundInterval(&p.config.Ledger.Head().Header)}
 	}
 	return p.core.CheckAdmission(p.readClock(), key.Firm, key.IsOperation)
 }
 
 // admitTransaction charges a transaction that has newCount new IDs, or returns its refusal. It needs p.mutex.
-func (p *Pool) admitTransaction(allowances *ledger.Allowances, transaction *dataplane.Transaction, newCount int) error {
-	key := ledger.GetAllowanceKey(transaction.Body)
+func (p *Pool) admitTransaction(allowances *execution.Allowances, transaction *dataplane.Transaction, newCount int) error {
+	key := registry.GetAllowanceKey(transaction.Body)
 	charge := pendingCharge{fingerprint: transaction.Fingerprint, key: key}
 	switch err := p.checkAdmission(allowances, key); {
 	case err == nil && newCount == 0:
@@ -78,7 +79,7 @@ func (p *Pool) admitTransaction(allowances *ledger.Allowances, transaction *data
 
 // releaseCharges follows each block. What has left the pool was charged by the ledger, or costs nothing.
 func (p *Pool) releaseCharges() {
-	allowances, costs := p.config.Ledger.GetAllowances(), make(map[ledger.AllowanceKey]int)
+	allowances, costs := p.config.Ledger.GetAllowances(), make(map[registry.AllowanceKey]int)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.pendingCharges = slices.DeleteFunc(p.pendingCharges, func(charge pendingCharge) bool {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -54,7 +54,7 @@ func TestFaultyValidatorCannotSpreadTransfersOfAnOverdrawnFirm(t *testing.T) {
 			c.runRounds(1)
 			c.requireCertifiedOnce(other)
 			if c.runRounds(4); c.certifiedCounts[overdrawn.EntryKey(0)] != 0 {
-				t.Fatalf("a transfer is in a block with %d left of its firm's allowance", c.ledgers[0].GetAllowances().Get(ledger.AllowanceKey{Firm: 1}).CountRemaining())
+				t.Fatalf("a transfer is in a block with %d left of its firm's allowance", c.ledgers[0].GetAllowances().Get(registry.AllowanceKey{Firm: 1}).CountRemaining())
 			}
 			c.requireIdle()
 		}

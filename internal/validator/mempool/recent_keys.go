@@ -8,7 +8,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -33,12 +34,12 @@ type suspicion struct {
 }
 
 // recentRegistries are those after the latest blocks, newest first.
-type recentRegistries []*ledger.Registry
+type recentRegistries []*registry.Registry
 
 // errKeysUnknown refuses a batch without blaming its sender.
 var errKeysUnknown = errors.New("most of the batch is signed by keys that are not registered at the head")
 
-func (p *Pool) scaleBlockCount(head *ledger.Head, count uint64) uint64 {
+func (p *Pool) scaleBlockCount(head *execution.Head, count uint64) uint64 {
 	return count * p.config.Ledger.Genesis().Parameters.CountRounds(&head.Header, referenceInterval)
 }
 
@@ -60,11 +61,11 @@ func (p *Pool) recordRegistry() {
 }
 
 // findUnauthorized returns a transaction that none of registries authorizes, if most of batch consists of such.
-func findUnauthorized(batch *protocol.Batch, registries ...*ledger.Registry) (last *protocol.Transaction) {
+func findUnauthorized(batch *protocol.Batch, registries ...*registry.Registry) (last *protocol.Transaction) {
 	byteCount := 0
 	for index := range batch.Transactions {
 		transaction := &batch.Transactions[index]
-		if !slices.ContainsFunc(registries, func(registry *ledger.Registry) bool { return registry.IsAuthorized(transaction) }) {
+		if !slices.ContainsFunc(registries, func(registry *registry.Registry) bool { return registry.IsAuthorized(transaction) }) {
 			last, byteCount = transaction, byteCount+len(transaction.Encoded)
 		}
 	}
@@ -86,7 +87,7 @@ func (p *Pool) checkKeys(job *dataplane.ValidateBatch, batch *protocol.Batch) er
 	codeword, isBroadcast := job.Codeword.(*erasure.Codeword)
 	isRepeated := isBroadcast && !isBehind && p.recordSuspicion(codeword.Batcher, head, unauthorized)
 	switch {
-	case findUnauthorized(batch, slices.Compact(append([]*ledger.Registry{head.Registry}, *p.registries.Load()...))...) == nil:
+	case findUnauthorized(batch, slices.Compact(append([]*registry.Registry{head.Registry}, *p.registries.Load()...))...) == nil:
 		return nil
 	case isRepeated:
 		return dataplane.ErrUnregisteredKeys
@@ -95,7 +96,7 @@ func (p *Pool) checkKeys(job *dataplane.ValidateBatch, batch *protocol.Batch) er
 }
 
 // recordSuspicion reports whether sender already has one that is old enough to blame it.
-func (p *Pool) recordSuspicion(sender protocol.ValidatorID, head *ledger.Head, transaction *protocol.Transaction) bool {
+func (p *Pool) recordSuspicion(sender protocol.ValidatorID, head *execution.Head, transaction *protocol.Transaction) bool {
 	// The copy does not retain the batch. These bytes have been parsed before.
 	copied, _ := protocol.ParseTransaction(p.network, bytes.Clone(transaction.Encoded))
 	value, _ := p.suspicions.LoadOrStore(sender, suspicion{head.Header.Height, copied})

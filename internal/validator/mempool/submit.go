@@ -6,7 +6,8 @@ import (
 	"hash/maphash"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -57,7 +58,7 @@ func (p *Pool) CheckCapacity(firm protocol.FirmID) error {
 	allowances := p.config.Ledger.GetAllowances()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.checkAdmission(allowances, ledger.AllowanceKey{Firm: firm})
+	return p.checkAdmission(allowances, registry.AllowanceKey{Firm: firm})
 }
 
 // CheckDelivery returns dataplane.ErrCannotDeliver while clients should submit elsewhere.
@@ -107,7 +108,7 @@ func mayUseID(transaction *protocol.Transaction, index int) bool {
 }
 
 // submitTransaction takes whether each of the transaction's IDs has a position. It needs p.mutex.
-func (p *Pool) submitTransaction(allowances *ledger.Allowances, event dataplane.TransactionSubmitted, isUsed []bool) error {
+func (p *Pool) submitTransaction(allowances *execution.Allowances, event dataplane.TransactionSubmitted, isUsed []bool) error {
 	transaction := event.Transaction
 	if p.ctx.Err() != nil {
 		return ErrClosed

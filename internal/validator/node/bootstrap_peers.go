@@ -3,12 +3,12 @@ package node
 import (
 	"fmt"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 )
 
 // listBootstrapPeers returns the configured entries, with the registry's key in place of each retired one. Any other key
 // that the registry lacks may be from a block above the head.
-func (n *node) listBootstrapPeers(registry *ledger.Registry) ([]BootstrapPeer, error) {
+func (n *node) listBootstrapPeers(registry *registry.Registry) ([]BootstrapPeer, error) {
 	var peers []BootstrapPeer
 	for index, peer := range n.config.BootstrapPeers {
 		switch isRetired, err := n.ledger.IsKeyRetired(peer.TransportKey[:]); {

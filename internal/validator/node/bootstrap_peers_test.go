@@ -7,6 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -17,7 +18,7 @@ type headChain struct {
 	store *ledger.Ledger
 }
 
-func (c headChain) Head() *ledger.Head { return c.store.Head() }
+func (c headChain) Head() *execution.Head { return c.store.Head() }
 
 // commitTransaction commits a block with transaction, without consensus.
 func commitTransaction(t *testing.T, store *ledger.Ledger, transaction *protocol.Transaction) {

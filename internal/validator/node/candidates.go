@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -39,8 +39,8 @@ type executedBlock struct {
 	height     uint64
 	timestamp  protocol.Time
 	manifest   protocol.Manifest
-	execution  *ledger.Execution // nil after eviction
-	byteCount  int               // of execution
+	execution  *execution.Execution // nil after eviction
+	byteCount  int                  // of execution
 }
 
 type heightContext struct {
@@ -86,7 +86,7 @@ func (c *candidates) findBlock(hash protocol.Hash) (executedBlock, bool) {
 }
 
 // addExecution stores the execution of a child of parentHash, and evicts the least recently used ones.
-func (c *candidates) addExecution(hash, parentHash protocol.Hash, execution *ledger.Execution) {
+func (c *candidates) addExecution(hash, parentHash protocol.Hash, execution *execution.Execution) {
 	execution.SetBlockHash(hash)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

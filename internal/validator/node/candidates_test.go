@@ -9,7 +9,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -18,7 +18,7 @@ func TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand(t *testing.T) {
 		const proposalCount, keptCount = 10, 3
 		head := n.ledger.Head()
 		// proposeBlock returns a block with one transfer, as a peer would build it.
-		proposeBlock := func(number byte, parentHash protocol.Hash, parent *ledger.Execution) (*protocol.Block, *ledger.Execution) {
+		proposeBlock := func(number byte, parentHash protocol.Hash, parent *execution.Execution) (*protocol.Block, *execution.Execution) {
 			batch := require.Value(protocol.ParseBatch(n.network, protocol.EncodeBatch([][]byte{signPayment(t, n, network, number).Encoded})))
 			require.NoError(t, n.ledger.AddBatch(batch))
 			block := &protocol.Block{Header: protocol.Header{Parent: parentHash}, Manifest: protocol.Manifest{batch.Hash}}
@@ -27,7 +27,7 @@ func TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand(t *testing.T) {
 			execution.SetBlockHash(block.Header.Hash(n.network))
 			return block, execution
 		}
-		executeProposal := func(block *protocol.Block) weak.Pointer[ledger.Execution] {
+		executeProposal := func(block *protocol.Block) weak.Pointer[execution.Execution] {
 			execution, err := n.obtainExecution(t.Context(), block.Header.Hash(n.network), block, nil)
 			require.NoError(t, err)
 			return weak.Make(execution)
@@ -35,7 +35,7 @@ func TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand(t *testing.T) {
 		first, firstExecution := proposeBlock(1, head.Hash, nil)
 		firstHash := first.Header.Hash(n.network)
 		n.candidates.maxCacheBytes = keptCount * firstExecution.EstimateBytes()
-		executions := []weak.Pointer[ledger.Execution]{executeProposal(first)}
+		executions := []weak.Pointer[execution.Execution]{executeProposal(first)}
 		executeRivals := func() {
 			for number := range byte(proposalCount) {
 				rival, _ := proposeBlock(2+number, head.Hash, nil)
@@ -44,7 +44,7 @@ func TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand(t *testing.T) {
 		}
 		executeRivals()
 		runtime.GC()
-		if live := slices.DeleteFunc(executions, func(execution weak.Pointer[ledger.Execution]) bool { return execution.Value() == nil }); len(live) != keptCount {
+		if live := slices.DeleteFunc(executions, func(execution weak.Pointer[execution.Execution]) bool { return execution.Value() == nil }); len(live) != keptCount {
 			t.Fatalf("%d executions are in memory, expected %d", len(live), keptCount)
 		}
 		// The repetition must not depend on the pool, which may drop a batch at any time.
@@ -70,8 +70,8 @@ func TestChainedExecutionsAreAppliedAndFreedAfterEvictions(t *testing.T) {
 		n.candidates.maxCacheBytes = 0
 		head := n.ledger.Head()
 		var chain []*protocol.Block
-		var executions []weak.Pointer[ledger.Execution]
-		var parent *ledger.Execution
+		var executions []weak.Pointer[execution.Execution]
+		var parent *execution.Execution
 		parentHash := head.Hash
 		extendChain := func() {
 			number := byte(len(chain) + 1)

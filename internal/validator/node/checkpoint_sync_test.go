@@ -21,7 +21,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
@@ -292,7 +292,7 @@ func (f *forgedSource) GetHeadBlock() (*protocol.CertifiedBlock, error) {
 func (f *forgedSource) FindHandoff(uint64) (*protocol.CertifiedBlock, error) { return &f.block, nil }
 
 func (f *forgedSource) GetSnapshot(uint64) (*protocol.Snapshot, error) {
-	return nil, ledger.ErrNotFound
+	return nil, blocklog.ErrNotFound
 }
 
 func (f *forgedSource) FindManifest(uint64) (*statesync.Manifest, error) { return &f.manifest, nil }

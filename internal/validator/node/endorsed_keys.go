@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/keys"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -32,7 +32,7 @@ func buildIntroductions(directory *keys.Directory) map[protocol.PublicKey][]byte
 }
 
 // findEndorser returns the validator that has one of endorsers as its latest signing key.
-func findEndorser(registry *ledger.Registry, endorsers []protocol.PublicKey) (_ protocol.ValidatorID, isFound bool) {
+func findEndorser(registry *registry.Registry, endorsers []protocol.PublicKey) (_ protocol.ValidatorID, isFound bool) {
 	for _, validator := range registry.Validators {
 		if !validator.IsRemoved && slices.Contains(endorsers, validator.Keys.Signing) {
 			return validator.ID, true
@@ -42,7 +42,7 @@ func findEndorser(registry *ledger.Registry, endorsers []protocol.PublicKey) (_ 
 }
 
 // listEndorsedPeers returns further keys of the peers. The caller holds commitMutex.
-func (n *node) listEndorsedPeers(registry *ledger.Registry) (peers []transport.Peer) {
+func (n *node) listEndorsedPeers(registry *registry.Registry) (peers []transport.Peer) {
 	for id, endorsed := range n.endorsedKeys {
 		if endorser, isFound := findEndorser(registry, endorsed.endorsers); isFound && endorser == id {
 			peers = append(peers, transport.Peer{ID: id, Keys: []protocol.PublicKey{endorsed.key}})

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -17,7 +17,7 @@ const (
 )
 
 // listFormerPeers returns the registered validators that are not in peers, in ascending order. They may hold the only copy of old blocks.
-func listFormerPeers(registry *ledger.Registry, peers []transport.Peer) (former []transport.Peer) {
+func listFormerPeers(registry *registry.Registry, peers []transport.Peer) (former []transport.Peer) {
 	listedIDs, listedKeys := make(map[protocol.ValidatorID]bool), make(map[protocol.PublicKey]bool)
 	for _, peer := range peers {
 		listedIDs[peer.ID] = true

@@ -8,7 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
@@ -26,7 +26,7 @@ type earlyHandoffSource struct {
 
 func (s *earlyHandoffSource) GetHeadBlock() (*protocol.CertifiedBlock, error) {
 	if s.isSilent.Load() {
-		return nil, ledger.ErrNotFound
+		return nil, blocklog.ErrNotFound
 	}
 	return &s.head, nil
 }

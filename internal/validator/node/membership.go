@@ -7,7 +7,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/mempool"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -16,7 +16,7 @@ import (
 
 // membership is this node's role in the epoch of the next block.
 type membership struct {
-	registry *ledger.Registry
+	registry *registry.Registry
 	// validator is nil for an observer.
 	validator *protocol.Validator
 	// isPeer reports that other validators accept one of this node's transport keys.
@@ -131,7 +131,7 @@ func (n *node) updateMembership() error {
 }
 
 // listFirms returns the firm of each registered validator, and the siblings of self unless that is nil.
-func listFirms(registry *ledger.Registry, self *protocol.Validator) (firms catchup.FirmsChanged) {
+func listFirms(registry *registry.Registry, self *protocol.Validator) (firms catchup.FirmsChanged) {
 	for _, validator := range registry.Validators {
 		firms.Firms = append(firms.Firms, validator.Firm)
 	}
@@ -149,7 +149,7 @@ func listFirms(registry *ledger.Registry, self *protocol.Validator) (firms catch
 
 // listPeers returns the validators of the current and next snapshot and of the registry, so that a
 // new validator can catch up before its stake counts, and a removed one votes until its stake does not.
-func listPeers(registry *ledger.Registry, bootstrapPeers []BootstrapPeer) []transport.Peer {
+func listPeers(registry *registry.Registry, bootstrapPeers []BootstrapPeer) []transport.Peer {
 	peers := make([]transport.Peer, len(registry.Validators))
 	addKey := func(id protocol.ValidatorID, key protocol.PublicKey) {
 		if !slices.Contains(peers[id].Keys, key) {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 )
 
@@ -221,7 +221,7 @@ func (c stateCollector) collectFetcher(sink metricSink) {
 func (n *replica) collectAllowances(sink metricSink) {
 	allowances := n.ledger.GetAllowances()
 	for _, firm := range n.ledger.Head().Registry.Firms {
-		if state := allowances.Get(ledger.AllowanceKey{Firm: firm.ID}); state.Burst > 0 && !firm.IsRemoved {
+		if state := allowances.Get(registry.AllowanceKey{Firm: firm.ID}); state.Burst > 0 && !firm.IsRemoved {
 			sink.addGauge("allowance_remaining_transfers", "Transfers that are left of a firm's burst; negative if it is overdrawn.",
 				float64(state.CountRemaining()), "firm", strconv.Itoa(int(firm.ID)))
 		}

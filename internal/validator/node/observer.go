@@ -13,7 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/release"
 	"github.com/dovetail-clearing/dovetail/internal/validator/upstream"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -112,7 +112,7 @@ func (o *observer) followValidators(ctx context.Context) error {
 // applyBlock executes and commits the verified child of the head.
 func (o *observer) applyBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
 	startTime, parent, header := time.Now(), o.ledger.Head(), &block.Header
-	execution, err := o.executeDownloadedBlock(ctx, block, batches, func() (*ledger.Execution, error) {
+	execution, err := o.executeDownloadedBlock(ctx, block, batches, func() (*execution.Execution, error) {
 		return o.ledger.Execute(nil, header.Timestamp, block.Manifest)
 	})
 	if err != nil {

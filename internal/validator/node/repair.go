@@ -7,7 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -38,7 +39,7 @@ func (n *replica) runRepairs(ctx context.Context) error {
 	}
 }
 
-func (n *replica) repairDamage(parent context.Context, damage ledger.Damage) (err error) {
+func (n *replica) repairDamage(parent context.Context, damage blocklog.Damage) (err error) {
 	ctx, cancel := context.WithTimeout(parent, repairTimeout)
 	defer cancel()
 	if damage.IsBlock() {
@@ -69,7 +70,7 @@ func (n *replica) repairDamage(parent context.Context, damage ledger.Damage) (er
 func (n *replica) readHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, error) {
 	for head := n.ledger.Head(); ; {
 		block, err := n.ledger.GetLoggedBlock(head.Header.Height)
-		if !ledger.IsBlockUnavailable(err) {
+		if !query.IsBlockUnavailable(err) {
 			return block, err
 		}
 		block, err = n.downloader.FetchBlock(ctx, head.Header.Height, func(block *protocol.CertifiedBlock) error {
@@ -81,7 +82,7 @@ func (n *replica) readHeadBlock(ctx context.Context) (*protocol.CertifiedBlock, 
 		if err != nil {
 			block, err = n.ledger.GetBlock(head.Header.Height)
 		}
-		if !ledger.IsBlockUnavailable(err) {
+		if !query.IsBlockUnavailable(err) {
 			return block, err
 		}
 		if !sleep(ctx, repairRetryInterval) {

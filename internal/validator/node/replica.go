@@ -15,6 +15,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -86,7 +88,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 				err = n.replayHistory(ctx)
 			}
 			// A certified block differs from its execution. If it still does after a rebuild, the index is not the cause.
-			if head := n.ledger.Head().Hash; errors.Is(err, ledger.ErrInvalidBlock) && head != divergedHead {
+			if head := n.ledger.Head().Hash; errors.Is(err, execution.ErrInvalidBlock) && head != divergedHead {
 				divergedHead, err = head, n.ledger.ReportDivergence(err)
 			}
 			needsReopening = errors.Is(n.ledger.Err(), ledger.ErrIndexDamaged) || errors.Is(err, errReopen)
@@ -115,7 +117,7 @@ func (n *replica) openReplica(ctx context.Context, genesis *protocol.Genesis, us
 	store, err := ledger.OpenWithOptions(options.FS, config.DataDirectory, genesis, ledger.Options{
 		Logger: options.Logger, Context: ctx, DeferredReplayBlocks: options.getDeferredReplayBlocks(), DelaysCompaction: true,
 	})
-	if errors.Is(err, ledger.ErrClosed) && ctx.Err() != nil {
+	if errors.Is(err, query.ErrClosed) && ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("data_directory %s: %w", config.DataDirectory, err)

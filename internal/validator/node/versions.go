@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/release"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // checkVersion returns an error if this release cannot continue after head, and warns if it soon cannot.
-func (n *replica) checkVersion(head *ledger.Head) error {
+func (n *replica) checkVersion(head *execution.Head) error {
 	pending, isPending := head.Registry.Schedule.FindPending(n.parameters.GetEpoch(head.Header.Height + 1))
 	if isPending && !pending.Version.IsSupported() {
 		n.logger.Warn("this release lacks a scheduled protocol version, and will stop at its first height",
@@ -31,7 +31,7 @@ func (n *node) findAnnouncement(current *membership, id protocol.ValidatorID) (r
 }
 
 // reportOwnVersions returns what head and this release determine.
-func (n *replica) reportOwnVersions(head *ledger.Head) client.Versions {
+func (n *replica) reportOwnVersions(head *execution.Head) client.Versions {
 	registry, own := head.Registry, release.GetAnnouncement()
 	versions := client.Versions{Active: registry.Version, Release: own.Name, LatestVersion: own.LatestVersion, Releases: []client.ReleaseGroup{}}
 	if pending, isPending := registry.Schedule.FindPending(n.parameters.GetEpoch(head.Header.Height + 1)); isPending {

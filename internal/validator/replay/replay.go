@@ -11,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -86,14 +87,14 @@ func (r *Replayer) replayBlock() error {
 	if err := r.addBatches(block.Manifest); err != nil {
 		return err
 	}
-	execution, err := r.Ledger.Execute(nil, block.Header.Timestamp, block.Manifest)
+	executed, err := r.Ledger.Execute(nil, block.Header.Timestamp, block.Manifest)
 	if err == nil {
-		err = r.Ledger.Commit(&block, execution)
+		err = r.Ledger.Commit(&block, executed)
 	}
 	if err == nil {
-		r.recordBalances(execution.Rows)
+		r.recordBalances(executed.Rows)
 	}
-	if errors.Is(err, ledger.ErrInvalidBlock) {
+	if errors.Is(err, execution.ErrInvalidBlock) {
 		return fmt.Errorf("%w: %w", ErrWrongExecution, err)
 	}
 	return err

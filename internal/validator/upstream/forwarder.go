@@ -14,6 +14,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -233,7 +234,7 @@ func (f *Forwarder) Run(ctx context.Context) {
 }
 
 // releaseDecided returns the transactions that can still take a position after head.
-func (f *Forwarder) releaseDecided(transactions []*retainedTransaction, head *ledger.Head) []*retainedTransaction {
+func (f *Forwarder) releaseDecided(transactions []*retainedTransaction, head *execution.Head) []*retainedTransaction {
 	var keys []protocol.TransferKey
 	for _, transaction := range transactions {
 		for index := range transaction.EntryCount() {
