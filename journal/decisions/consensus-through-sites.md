@@ -35,4 +35,19 @@ That is a fixed 1.5 to 1.9 MB/s, so the 2,000-validator runs showed 2.6 at 4,000
 | Cores | 0.132, 0.137, 0.149 | 0.140, 0.146, 0.142 |
 | 32 validators, of which a quarter of stake is killed: p99 during the fault; longest interval. One run | 1,178; 449 | 1,174; 579 |
 
+With both versions at once on six cores that were 82 to 92% busy, its p99 was 50 to 87 ms higher in each of four runs. So it costs a small network whose uplinks are free.
+
+On 240 hosts, one run each:
+
+| | Direct | Through sites |
+| --- | --- | --- |
+| `national-2000`, 20 s: certified each second; mean interval | 11,288; 978 ms | 13,966; 601 ms |
+| The same: bytes into a site for each payload byte, with the repairs of that overload | 2.73 | 2.21 |
+| `instant-wan-2000`: p99; bytes into a site. The direct run is of 448ca20b, so other changes count too | 1.22 s; 2.60 | 0.91 s; 1.86 |
+
 Neither simulator models it.
+
+## Verifying fewer votes
+
+Consensus was then 26% of a validator's CPU time at 4,000/s, and VRF proofs 12%. Nothing was changed. A validator already stops at the threshold, and defers the votes for other blocks.
+An ECVRF proof has a challenge instead of its two commitments, so proofs cannot be verified together. A validator that skipped some could store a certificate that no auditor accepts.

@@ -38,3 +38,36 @@ AES-GCM alone is about 1 µs, because the standard library's does not use VAES a
 Each packet for another site is its own message for the kernel, so only fewer of those can gain much more.
 
 In the profile of six of 2,000 real validators before these changes, the transport and the shaper were 15% of the CPU time, and the sending calls 6%. Timers that visit every peer did not show in it.
+
+## Wake-ups
+
+**The receiver sends.** It now writes the pongs, passes and held data that its read has caused, and opens 32 packets under one lock. Three simultaneous runs of `BenchmarkSites` with `GOMAXPROCS` 2 took
+3.75, 3.57 and 3.46 µs before, and 3.52, 3.47 and 3.29 after, with 18% fewer context switches. Sending after each 32 packets, instead of after the read, split the held runs and added 1.3 ms to a pass.
+
+**Timer slack.** `perf record -e context-switches` on 16 validators showed 42% of all switches in Go's monitor thread, which no pprof profile shows. A system call wakes it, and it then sleeps 50 times for 20 µs.
+Only a privileged process may set another thread's slack, so a C constructor sets it before the runtime starts. The socket's timerfd ignores the slack.
+
+| Slack | 0.05 ms, Linux's default | 0.5 ms | 2 ms, chosen |
+| --- | --- | --- | --- |
+| 16 validators on six cores at 7,000/s, two runs: % of a core in the kernel; runnable without a core | 2.5, 2.7; 31, 36 | 2.1, 2.2; 27, 29 | |
+| 192 validators on 24 hosts, one run: % in the kernel; p99 | | 12.5; 3.5 s | 10.8; 1.4 s |
+| 12 nearly idle validators, two runs: p50 in ms | | 592, 591 | 587, 588 |
+| 8 behind link queues of 5 ms, two runs: dropped packets/s | | 217, 146 | 140, 158 |
+
+One worker fewer than `GOMAXPROCS`, to keep a thread free for the receiver, changed a packet's wait in the socket by less than the noise.
+
+## From the socket to a decoded batch
+
+16 validators in two sites at 20,000/s. Both versions ran at once on 32 shared cores, three times; µs for each transfer from ten profiles. This includes [shard-decoding.md](shard-decoding.md), a slack of 0.5 ms and the lab's shaper.
+
+| | 1e819df6 | 545a3b4d | Limit |
+| --- | --- | --- | --- |
+| In all | 5.3, 5.1, 6.0 | 4.1, 3.4, 3.9 | 1.5: AES-GCM 0.55, the kernel's two copies 0.45, the header's signature 0.25, and 0.25 below |
+| Of that, checking and decoding shards | 1.9, 1.8, 2.1 | 0.9, 0.8, 1.0 | 0.25 |
+
+That is 30% less, and not the half that was the aim. The rest has no part above a fifth: sending calls, AES-GCM, receiving calls and the scheduler.
+
+**One member for each batch** could decode it, and pass the payload in bursts. It was not built. `BenchmarkSites` with that traffic took 2.56, 2.66 and 3.23 µs against 2.90, 3.01 and 3.67, and by count the decoding
+would save 0.4 µs more: 3% of a validator's time. But a dead member would lose whole batches of which its siblings know nothing, and a withholding one would show after 64 batches instead of 64 shards.
+
+**Less parity** was not tried. 5% instead of 10% would save 4.5% of the shards, but parity is what hides the relays on slow hosts.
