@@ -35,6 +35,8 @@ type Rules struct {
 	// AllowsReservations is AllowsExtendedTransfers for reservations, posts and voids, and lets the ledger write releases. It needs
 	// CommitsStateTable.
 	AllowsReservations bool
+	// AllowsPredecessors is AllowsExtendedTransfers for transactions with a Predecessor.
+	AllowsPredecessors bool
 	// AllowsMessages is AllowsExtendedTransfers for messages.
 	AllowsMessages bool
 	// AllowsExtendedTransfers gives positions to returns, groups, funding and defunding. Without it they are
@@ -149,6 +151,7 @@ var rulesByVersion = []Rules{
 		CommitsCheckpoints:            true,
 		AllowsReservations:            true,
 		AllowsMessages:                true,
+		AllowsPredecessors:            true,
 		AllowsExtendedTransfers:       true,
 		FallbackSeedCoversAccumulator: true,
 		CommitsState:                  true,

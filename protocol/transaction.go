@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -78,6 +79,7 @@ type Transaction struct {
 	Transfers   []Transfer
 	Operation   *Operation   // present exactly when Transfers is empty
 	Attachments *Attachments // for returns and legs
+	Predecessor *Predecessor // or nil
 	Signature   Signature
 
 	// Encoded is the canonical encoding. Sign, ParseTransaction and ParseBatch set it.
@@ -86,13 +88,7 @@ type Transaction struct {
 
 // Code implements codec.Message.
 func (t *Transaction) Code(c *codec.Coder) {
-	format := uint8(FormatVersion)
-	if t.GetKind() != TransferPlain {
-		format = ExtendedFormatVersion
-	}
-	if codec.Uint8(c, &format); format != FormatVersion && format != ExtendedFormatVersion {
-		c.Fail(&codec.VersionError{Format: "transaction", Actual: format, Expected: ExtendedFormatVersion})
-	}
+	format := t.codeFormat(c)
 	c.Fixed(t.NetworkTag[:])
 	codec.Uint16(c, &t.Firm)
 	c.Fixed(t.PublicKey[:])
@@ -179,7 +175,7 @@ func (t *Transaction) validate(network Network) error {
 			return fmt.Errorf("transfer %d: %w", index, err)
 		}
 	}
-	return t.validateKinds(network)
+	return cmp.Or(t.validatePredecessor(), t.validateKinds(network))
 }
 
 // ParseTransaction decodes data and checks every stateless rule except the signature.

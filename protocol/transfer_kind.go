@@ -176,8 +176,12 @@ func (t *Transaction) validateKinds(network Network) error {
 	return nil
 }
 
-// IsSupportedBy reports whether a block with rules gives positions to the transaction's kind, and to those that it returns.
+// IsSupportedBy reports whether a block with rules gives positions to the transaction's kind, and to those that it returns, and
+// knows its Predecessor.
 func (t *Transaction) IsSupportedBy(rules *Rules) bool {
+	if t.Predecessor != nil && !rules.AllowsPredecessors {
+		return false
+	}
 	kind := t.GetKind()
 	needsReservations := kind.NeedsReservations()
 	if kind == TransferReturn {

@@ -1,6 +1,6 @@
-# Order is lost if another sender empties the account (open)
+# Order is lost if another sender empties the account (fixed in protocol version 5)
 
-Known from [connector-outcomes.md](../decisions/connector-outcomes.md). `TestOrderHoldsIfAnotherSenderEmptiesTheAccount` shows it, and is expected to fail.
+Known from [connector-outcomes.md](../decisions/connector-outcomes.md). `TestOrderHoldsIfAnotherSenderEmptiesTheAccount` shows it. [predecessors.md](../decisions/predecessors.md) has the fix, and the rest of this note describes version 4.
 
 **Symptom.** A request's payments from one account need several transactions, and the funds cover them all. That takes about 200 with customer data, or two of which one is a return or has a deadline.
 If another sender empties the account while they are in flight, an earlier payment can be rejected although a later one has settled. Each outcome is true, and nothing is paid twice.

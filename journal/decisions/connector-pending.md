@@ -18,7 +18,7 @@ A connector keeps no state that another one needs. A reservation has two steps b
 | The daily limit | Charged at the reservation; the ending frees the rest | Charged at the post, the payee would decide whether the payer's limit holds |
 | How a message asks to be queued | The parameter `queue_until` | `SttlmPrty` or a deadline alone would turn today's final `AM04` into a payment that settles hours later |
 | The answer to a queued message | `ACSP` at once | A wait for the ending holds each request for all of `wait_ms`, and `PDNG` does not say that the ledger has the payment |
-| A request's order in a queue | One transaction a round, until one of its payments has settled at once | The balance does not show whether an earlier payment holds the queue back |
+| A request's order in a queue | [Predecessors](predecessors.md). At first, one transaction a round, until one of its payments had settled at once | The balance does not show whether an earlier payment holds the queue back |
 
 ## Instant payments
 

@@ -4,7 +4,7 @@ import { bytesToHex, concatBytes, hexToBytes } from '@noble/hashes/utils.js';
 import { checkFormat, defineList, u8, u16 } from './codec.js';
 import { computeDigest } from './digest.js';
 import type { Network } from './network.js';
-import { EXTERNAL_ACCOUNT, hasFieldsOfKind, plainTransferCodec, transactionPrefixCodec, transferCodec, type PlainTransfer, type Transfer } from './structures.js';
+import { EXTERNAL_ACCOUNT, hasFieldsOfKind, plainTransferCodec, predecessorCodec, transactionPrefixCodec, transferCodec, type PlainTransfer, type Transfer } from './structures.js';
 
 const MAX_TRANSACTION_BYTES = 65_536;
 const MAX_TRANSFERS = 1024;
@@ -14,6 +14,8 @@ export interface TransactionRequest {
   readonly firm: number;
   /** A block with a later timestamp gives the transaction no position. */
   readonly expiryMs: number;
+  /** From protocol version 5, the transaction takes positions only after this ID of its firm has one. To send a skipped one again, change `nonce`. */
+  readonly predecessor?: { readonly id: string; readonly nonce: number } | undefined;
   /** `amount` is a decimal count of minor units, and `reference` is base64. */
   readonly transfers: readonly (Omit<PlainTransfer, 'reference'> & { reference?: string })[];
 }
@@ -61,6 +63,7 @@ export function signEnvelope(
     checkFormat(obeysTransferLimits(transfer), `transaction.transfers[${index}]`, 'a positive amount, at most 2^50 if it is queueable, between two different accounts, or a message for another firm');
   }
   const encodedBody = concatBytes(
+    signer.predecessor === undefined ? new Uint8Array() : concatBytes(u8.encode(3), predecessorCodec.encode(predecessorCodec.parse(signer.predecessor, 'transaction.predecessor'))),
     u8.encode(encodedAttachments === undefined ? 1 : 2),
     transactionPrefixCodec.encode(transactionPrefixCodec.parse(fields, 'transaction')),
     encodedAttachments ?? new Uint8Array(),

@@ -11,6 +11,7 @@ export interface TransactionVector extends TextFields<'name' | 'secret_seed' | '
   content_hashes: string[];
   salts: string[];
   transfers?: Transfer[];
+  predecessor?: { id: string; nonce: number };
   operation?: { id: string; kind: number; payload: unknown; payload_encoded: string };
   proposal_digest?: string;
 }

@@ -115,7 +115,7 @@ for (const vector of vectors.transactions) {
     if (vector.operation) {
       checkOperationVector(vector, vector.operation);
     } else {
-      assert.equal(bytesToHex(signTransaction(network, hexToBytes(vector.secret_seed), { firm, expiryMs: vector.expiry_ms, transfers })), vector.encoded);
+      assert.equal(bytesToHex(signTransaction(network, hexToBytes(vector.secret_seed), { firm, expiryMs: vector.expiry_ms, predecessor: vector.predecessor, transfers })), vector.encoded);
       assert.deepEqual(transfers.map((transfer) => hashTransfer(network, firm, transferCodec.parse(transfer, 'transfer'))), vector.content_hashes);
     }
     assert.equal(computeDigest(genesisHash, 'transaction', vector.encoded.slice(0, -128)), vector.signing_digest);

@@ -21,7 +21,7 @@ func TestUnderfundedBulkRequestSharesTransactionsAndKeepsItsOrder(t *testing.T) 
 	for name, test := range map[string]struct {
 		count, maxBlockCount int
 		hasDeadline          bool
-	}{"with deadlines": {100, 3, true}, "without": {5000, 50, false}} {
+	}{"with deadlines": {100, 3, true}, "without": {5000, 3, false}} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(f *fixture) {
 				var transactions, expected []string

@@ -208,7 +208,6 @@ func TestLaterPaymentDoesNotTakeTheFundsOfAPendingOne(t *testing.T) {
 	})
 }
 
-// The ledger has no rule by which a transaction names its predecessor.
 func TestOrderHoldsIfAnotherSenderEmptiesTheAccount(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		original := decodeJSON[PaymentResponse](f.newConnector(1).requireResponse("/v1/payments", strings.Replace(buildPayment("in", "F0-1", "5"), `"debit_account": "F0-1"`, `"debit_account": "F1-1"`, 1), http.StatusOK))
@@ -224,11 +223,9 @@ func TestOrderHoldsIfAnotherSenderEmptiesTheAccount(t *testing.T) {
 		})
 		first := strings.Replace(buildPayment("first", "F1-1", "5"), "{", `{"return_of": "`+original.TransferID.String()+`",`, 1)
 		outcomes := decodeJSON[Batch[PaymentResponse]](payer.sendRequest("/v1/payment-batches", `{"payments": [`+first+","+buildPayment("second", "F1-1", "5")+"]}")).Payments
-		var violation error
-		if outcomes[0].Status == client.StatusRejected && outcomes[1].Status == client.StatusSettled {
-			violation = errors.New("the first payment is rejected, and the second of the same amount has settled")
+		if outcomes[0].Status != client.StatusRejected || outcomes[1].Status != client.StatusRejected {
+			f.Errorf("the payments are %s and %s, expected both to be rejected", outcomes[0].Status, outcomes[1].Status)
 		}
-		require.ExpectFailure(f, "connector-order-with-another-sender", violation)
 	})
 }
 

@@ -158,16 +158,23 @@ func (p *payer) sendPayments(payments []*payment, send sendFunc) {
 	}
 }
 
-// newTransactionSender returns a sendFunc that signs payments in one transaction, which expires no later than any of their deadlines.
-func (p *payer) newTransactionSender(payments []*payment) sendFunc {
+// signPayments returns one transaction of payments, which expires no later than any of their deadlines.
+func (p *payer) signPayments(ctx context.Context, payments []*payment) (*protocol.Transaction, error) {
 	deadline := slices.MinFunc(payments, func(left, right *payment) int { return cmp.Compare(left.deadline, right.deadline) }).deadline
-	return func(ctx context.Context, transfers []protocol.Transfer, onOutcome func(int, client.Outcome)) (_ []client.Outcome, err error) {
-		var transaction *protocol.Transaction
-		if transfers[0].Kind == protocol.TransferReturn {
-			transaction, err = p.signReturn(ctx, &transfers[0], deadline)
-		} else {
-			transaction, err = p.ledger.SignWithDeadline(deadline, transfers...)
-		}
+	if first := &payments[0].transfer; first.Kind == protocol.TransferReturn {
+		return p.signReturn(ctx, first, deadline)
+	}
+	transfers := make([]protocol.Transfer, len(payments))
+	for index, signed := range payments {
+		transfers[index] = signed.transfer
+	}
+	return p.ledger.SignWithDeadline(deadline, transfers...)
+}
+
+// newTransactionSender returns a sendFunc for the transaction of signPayments.
+func (p *payer) newTransactionSender(payments []*payment) sendFunc {
+	return func(ctx context.Context, transfers []protocol.Transfer, onOutcome func(int, client.Outcome)) ([]client.Outcome, error) {
+		transaction, err := p.signPayments(ctx, payments)
 		if err != nil {
 			for index := range transfers {
 				onOutcome(index, client.Outcome{Status: client.StatusRefused, Code: client.CodeUnavailable, Detail: err.Error()})

@@ -2,10 +2,12 @@ package connector
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/ordering"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -58,24 +60,21 @@ func countSharingPayments(sequence []*payment) int {
 	return len(sequence)
 }
 
-// sendSequence sends one request's payments from one account in rounds, so that they get the results of their order.
+// sendSequence sends one request's payments from one account, so that they get the results of their order.
 func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 	// skippedAmount sums the payments that are pending for a cause of their own. The rest proceeds while the funds cover those too.
 	var skippedAmount client.Total
 	var skippedID protocol.TransferID
-	isQueueClear := make(map[protocol.Priority]bool)
 	for len(sequence) > 0 {
-		count, knownHeight := 1, p.ledger.MinHeight()
+		count := 1
 		if own := sequence[:countOwnPayments(admitted, sequence)]; len(own) > 0 {
-			var send sendFunc
-			if count, send = p.planRound(admitted, sequence, len(own), skippedAmount, isQueueClear); count == 0 && p.finishIfDecided(p.lifetime, own[0]) {
+			if count = p.sendPrefix(admitted, sequence, len(own), skippedAmount); count == 0 && p.finishIfDecided(p.lifetime, own[0]) {
 				sequence = sequence[1:] // The balance already reflects it.
 				continue
 			} else if count == 0 {
 				p.holdPayments(admitted, sequence, skippedID)
 				return
 			}
-			p.sendPayments(own[:count], send)
 		}
 		for _, sent := range sequence[:count] {
 			if <-sent.done; sent.outcome.Code == client.CodeUnavailable || sent.outcome.Code == finality.CodeEarlierPaymentPending {
@@ -83,35 +82,78 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 				return
 			} else if sent.outcome.Status == client.StatusPending {
 				skippedAmount, skippedID = skippedAmount.Add(sent.transfer.Amount), sent.transfer.ID
-			} else if sent.outcome.Status == client.StatusQueued {
-				clear(isQueueClear)
-			} else if sent.transfer.Kind == protocol.TransferQueueable && sent.outcome.Status == client.StatusSettled && sent.outcome.Position.Height > knownHeight {
-				isQueueClear[sent.transfer.Priority] = true
 			}
 		}
 		sequence = sequence[count:]
 	}
 }
 
-// planRound returns the longest prefix of the first maxCount payments of sequence that is one transaction, or that needs no order.
-// It is empty only if skippedAmount is not 0, because an earlier payment without an outcome keeps its funds.
-func (p *payer) planRound(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total, isQueueClear map[protocol.Priority]bool) (count int, send sendFunc) {
-	transfers := make([]*protocol.Transfer, maxCount)
-	for index := range transfers {
-		transfers[index] = &sequence[index].transfer
+// sendPrefix sends as many of the first maxCount payments of sequence as keep their order, and returns that number once they are finished.
+// It is 0 only if skippedAmount is not, because an earlier payment without an outcome keeps its funds.
+func (p *payer) sendPrefix(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total) int {
+	prefix := sequence[:maxCount]
+	countFunded := func() int {
+		transfers := make([]*protocol.Transfer, len(prefix))
+		for index := range transfers {
+			transfers[index] = &prefix[index].transfer
+		}
+		return ordering.CountFundedTransfers(transfers, p.readUncommittedFunds(admitted, sequence, skippedAmount))
 	}
-	unorderedCount := 0
-	if skippedAmount.Int().Sign() == 0 {
-		count, unorderedCount = countSharingPayments(sequence[:maxCount]), ordering.CountLowPriorityTransfers(transfers)
+	if skippedAmount.Int().Sign() != 0 {
+		prefix = prefix[:countFunded()]
 	}
-	if max(count, unorderedCount) < maxCount {
-		funds := ordering.Funds{Uncommitted: p.readUncommittedFunds(admitted, sequence, skippedAmount), IsQueueClear: isQueueClear}
-		unorderedCount = max(unorderedCount, ordering.CountFundedTransfers(transfers, funds))
+	count, send := countSharingPayments(prefix), sendFunc(p.ledger.SendInOrder)
+	if count < len(prefix) {
+		// After an error, one transaction keeps the order too.
+		if allowsPredecessors, err := p.readPredecessorSupport(); allowsPredecessors {
+			if chain, chainedCount := p.buildChain(prefix); chain != nil {
+				p.followPayments(prefix[:chainedCount], chain.Submit)
+				return chainedCount
+			}
+		} else if err == nil {
+			// Before protocol version 5, funded payments take any positions, and another sender can break their order.
+			if fundedCount := countFunded(); fundedCount > count {
+				count, send = fundedCount, p.ledger.SendAll
+			}
+		}
 	}
-	if unorderedCount > count {
-		return unorderedCount, p.ledger.SendAll
+	p.sendPayments(prefix[:count], send)
+	return count
+}
+
+func (p *payer) readPredecessorSupport() (bool, error) {
+	ctx, cancel := context.WithTimeout(p.lifetime, lookup.ReadTimeout)
+	defer cancel()
+	status, err := p.ledger.GetStatus(ctx)
+	return err == nil && status.ProtocolVersion.Rules().AllowsPredecessors, err
+}
+
+// buildChain returns the chain of the first paymentCount payments of sequence, which end before any that cannot be signed. It is nil if
+// that leaves one transaction or none, or if the ledger cannot be read.
+func (p *payer) buildChain(sequence []*payment) (_ *ordering.Chain, paymentCount int) {
+	var groups [][]*payment
+	for len(sequence) > 0 {
+		count := countSharingPayments(sequence)
+		groups, sequence = append(groups, sequence[:count]), sequence[count:]
 	}
-	return count, p.ledger.SendInOrder
+	ctx, cancel := context.WithTimeout(p.lifetime, p.config.Client.Expiry)
+	defer cancel()
+	transactions := make([]*protocol.Transaction, len(groups))
+	_ = lookup.ForEachIndex(len(groups), func(index int) (err error) {
+		transactions[index], err = p.signPayments(ctx, groups[index])
+		return err
+	})
+	if index := slices.Index(transactions, nil); index >= 0 {
+		transactions = transactions[:index]
+	}
+	if len(transactions) < 2 {
+		return nil, 0
+	}
+	for _, transaction := range transactions {
+		paymentCount += len(transaction.Transfers)
+	}
+	chain, _ := ordering.NewChain(ctx, p.ledger, transactions)
+	return chain, paymentCount
 }
 
 // readUncommittedFunds takes this connector's other open payments from the account of sequence, and skippedAmount, as committed.

@@ -259,6 +259,8 @@ func buildTransactionVectors(sample *Ledger) (vectors []object) {
 		governance.Approvals = append(governance.Approvals, protocol.Approval{Firm: firm, PublicKey: GetPublicKey(key), Signature: require.Value(protocol.SignDigest(key, digest))})
 	}
 	addOperation("governance", protocol.OperationGovernance, governance, object{"proposal_digest": digest})
+	single.Predecessor = &protocol.Predecessor{ID: protocol.TransferID{15: 1}, Nonce: 258}
+	add("with_predecessor", single, protocol.RolePayment, object{"transfers": single.Transfers, "predecessor": single.Predecessor})
 	return vectors
 }
 

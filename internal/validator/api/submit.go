@@ -392,7 +392,11 @@ func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, 
 		return slices.Repeat([]*wire.Problem{problem}, len(outcomes))
 	}
 	if !registry.SupportsTransaction(transaction.Transaction) {
-		return refuseAll(newProblem(wire.CodeUnsupportedVersion, "the network runs protocol version %s, which has no transfers of kind %s", registry.Version, transaction.GetKind()))
+		feature := "transfers of kind " + transaction.GetKind().String()
+		if transaction.Predecessor != nil {
+			feature = "predecessors"
+		}
+		return refuseAll(newProblem(wire.CodeUnsupportedVersion, "the network runs protocol version %s, which has no %s", registry.Version, feature))
 	}
 	if err := registry.CheckKeys(transaction.Transaction); err != nil {
 		return refuseAll(newProblem(wire.CodeUnauthorizedKey, "%v", err))

@@ -68,12 +68,12 @@ func (a *Archiver) readLocalBlock(_ context.Context, height uint64) (*history.Bl
 		row.EntryRow = stored[rowIndex]
 		var content []byte
 		if row.Content.Length > 0 {
-			// Rows are in the order of their batches.
-			address := record.ResolveAddress(row.Content) - store.RecordHeaderBytes
-			for batchIndex < len(block.Batches) && address-record.BatchAddresses[batchIndex] >= store.Address(len(block.Batches[batchIndex])) {
-				batchIndex++
+			// Except after a predecessor, rows are in the order of their batches, so the search starts at the previous row's.
+			address, remainingCount := record.ResolveAddress(row.Content)-store.RecordHeaderBytes, len(block.Batches)
+			for ; remainingCount > 0 && address-record.BatchAddresses[batchIndex] >= store.Address(len(block.Batches[batchIndex])); remainingCount-- {
+				batchIndex = (batchIndex + 1) % len(block.Batches)
 			}
-			if batchIndex == len(block.Batches) {
+			if remainingCount == 0 {
 				return nil, a.lifecycle.ReportDivergence(fmt.Errorf("a row of block %d refers to none of its batches", height))
 			}
 			row.BatchIndex, row.Content.Address = uint16(batchIndex), address-record.BatchAddresses[batchIndex]

@@ -98,24 +98,38 @@ func (m *model) applyOperation(entry *Entry) protocol.Result {
 func (m *model) applyBlock(batches []*protocol.Batch) protocol.Hash {
 	height := uint64(len(m.outcomes) + 1)
 	outcomes, leaves := []Outcome{}, []protocol.Hash{}
+	var remaining, successors []protocol.Transaction
 	for _, batch := range batches {
 		for _, transaction := range batch.Transactions {
-			secrets := ledgertest.GetNetwork().Firms[transaction.Firm]
-			for index := range transaction.EntryCount() {
-				entry := &Entry{Timestamp: ledgertest.GetTimestamp(height), Operation: transaction.Operation, Outcome: Outcome{
-					Key: transaction.EntryKey(index), Position: protocol.Position{Height: height, Index: uint32(len(leaves))},
-					ContentHash: transaction.HashEntryContent(m.network, index),
-				}}
-				apply, isAuthorized := m.applyOperation, transaction.PublicKey == keys.GetPublicKey(secrets.Administration)
-				if transaction.Operation == nil {
-					entry.Transfer, apply = &transaction.Transfers[index], m.applyTransfer
-					isAuthorized = transaction.PublicKey == keys.GetPublicKey(secrets.Payment) && entry.Transfer.Debit.Firm() == transaction.Firm
-				}
-				if isAuthorized && transaction.Expiry >= entry.Timestamp && m.entries[entry.Key] == nil {
-					entry.Result = apply(entry)
-					m.entries[entry.Key], outcomes = entry, append(outcomes, entry.Outcome)
-					leaves = append(leaves, protocol.HashEntry(m.network, transaction.DeriveEntrySalt(m.network, index), entry.ContentHash, entry.Result))
-				}
+			if transaction.Predecessor == nil {
+				remaining = append(remaining, transaction)
+			} else {
+				successors = append(successors, transaction)
+			}
+		}
+	}
+	remaining = append(remaining, successors...)
+	isReady := func(transaction protocol.Transaction) bool {
+		return transaction.Predecessor == nil || m.entries[protocol.TransferKey{Firm: transaction.Firm, ID: transaction.Predecessor.ID}] != nil
+	}
+	for next := slices.IndexFunc(remaining, isReady); next >= 0; next = slices.IndexFunc(remaining, isReady) {
+		transaction := remaining[next]
+		remaining = slices.Delete(remaining, next, next+1)
+		secrets := ledgertest.GetNetwork().Firms[transaction.Firm]
+		for index := range transaction.EntryCount() {
+			entry := &Entry{Timestamp: ledgertest.GetTimestamp(height), Operation: transaction.Operation, Outcome: Outcome{
+				Key: transaction.EntryKey(index), Position: protocol.Position{Height: height, Index: uint32(len(leaves))},
+				ContentHash: transaction.HashEntryContent(m.network, index),
+			}}
+			apply, isAuthorized := m.applyOperation, transaction.PublicKey == keys.GetPublicKey(secrets.Administration)
+			if transaction.Operation == nil {
+				entry.Transfer, apply = &transaction.Transfers[index], m.applyTransfer
+				isAuthorized = transaction.PublicKey == keys.GetPublicKey(secrets.Payment) && entry.Transfer.Debit.Firm() == transaction.Firm
+			}
+			if isAuthorized && transaction.Expiry >= entry.Timestamp && m.entries[entry.Key] == nil {
+				entry.Result = apply(entry)
+				m.entries[entry.Key], outcomes = entry, append(outcomes, entry.Outcome)
+				leaves = append(leaves, protocol.HashEntry(m.network, transaction.DeriveEntrySalt(m.network, index), entry.ContentHash, entry.Result))
 			}
 		}
 	}
@@ -319,6 +333,14 @@ func (w *workload) generateTransaction() *protocol.Transaction {
 	case 2, 3:
 		transaction.Expiry = ledgertest.GetTimestamp(w.Head().Header.Height+1+w.Random.Uint64N(3)) - protocol.Time(w.Random.IntN(2))
 	}
+	if w.Random.IntN(3) == 0 && w.Head().Registry.Version.Rules().AllowsPredecessors {
+		// Most predecessors are recent transfers of the firm, which may be in this transaction, in no block, or in an earlier one.
+		for _, sent := range slices.Backward(w.sent) {
+			if transaction.Predecessor = (&protocol.Predecessor{ID: sent.ID}); sent.Debit.Firm() == transaction.Firm && w.Random.IntN(4) == 0 {
+				break
+			}
+		}
+	}
 	return w.FinishTransaction(transaction, key)
 }
 
@@ -327,6 +349,7 @@ func (w *workload) generateBatch() *protocol.Batch {
 	for index := range transactions {
 		transactions[index] = w.generateTransaction()
 	}
+	w.Random.Shuffle(len(transactions), reflect.Swapper(transactions))
 	return w.BuildBatch(transactions...)
 }
 
@@ -341,7 +364,7 @@ func (w *workload) selectBatches(earlier *[]*protocol.Batch) (batches []*protoco
 			batch = w.generateBatch()
 		}
 		if !slices.Contains(batches, batch) {
-			batches = append(batches, batch)
+			batches = slices.Insert(batches, w.Random.IntN(len(batches)+1), batch)
 		}
 	}
 	return batches
@@ -396,6 +419,17 @@ func TestLedgerMatchesModel(t *testing.T) {
 			f, _ := runModelTest(t, seed, []limits{smallLimits, smallLimits, largeLimits}[seed%3], 35)
 			require.NoError(t, f.Err())
 		})
+	}
+}
+
+func TestArchivedBlocksOfTheModelReplay(t *testing.T) {
+	f, _ := runModelTest(t, 7, largeLimits, 15)
+	replica := newFixture(t, largeLimits)
+	for height := uint64(1); height <= f.Head().Header.Height; height++ {
+		require.NoError(t, replica.commitHistoryBlock(require.Value(f.Archiver.readLocalBlock(t.Context(), height))))
+	}
+	if actual, expected := replica.Head().Hash, f.Head().Hash; actual != expected {
+		t.Errorf("the replayed head is %s, expected %s", actual, expected)
 	}
 }
 

@@ -35,7 +35,7 @@ func TestRoundsInAnyOrderGiveTheResultsOfTheSequence(t *testing.T) {
 		for rest := sequence; len(rest) > 0; {
 			count := min(transactionLength, len(rest))
 			transactions := [][]*protocol.Transfer{rest[:count]}
-			if fundedCount := CountFundedTransfers(rest, Funds{Uncommitted: actual.balance}); fundedCount > count {
+			if fundedCount := CountFundedTransfers(rest, actual.balance); fundedCount > count {
 				count, transactions = fundedCount, slices.Collect(slices.Chunk(rest[:fundedCount], 1))
 			}
 			// Funds arrive between the read of the balance and the round's block.

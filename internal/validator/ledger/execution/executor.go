@@ -48,7 +48,8 @@ type blockRun struct {
 	state          State
 	head           *Head
 	proposed       []*Batch
-	batchEnds      []batchEnd // the end of the releases, and then one for each batch of proposed
+	partRows       [][]rowRange // by batch of proposed, and by its part
+	skippedCount   int          // the entries of proposed that take no position
 	parentRegistry *registry.Registry
 	rules          *protocol.Rules // of this block
 	ancestors      Overlay         // the uncommitted ones, newest first
@@ -74,7 +75,7 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 			Timestamp: timestamp, ProposedManifest: listHashes(encoded), Batches: encoded, proposedEntryCount: entryCount, proposedBytes: byteCount,
 			StateChanges: new(statetable.Changes),
 		},
-		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches, batchEnds: make([]batchEnd, 1, len(batches)+1),
+		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches,
 	}
 	defer e.spareScratch.Store(x.scratch)
 	x.balanceWriter = &balanceWriter{hasher: e.Hasher, changes: x.changeBuffer, timestamp: timestamp, maxFirmPending: e.firmPendingLimit, maxOrderedPayments: e.orderedLimit}
@@ -197,11 +198,11 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 		return err
 	}
 	x.appendLedgerEndings(releases)
-	x.batchEnds[0] = batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)}
-	for batchIndex, planned := range batches {
-		x.executeBatch(uint16(batchIndex), planned)
-		x.batchEnds = append(x.batchEnds, batchEnd{rowCount: len(x.Rows), positionCount: len(x.leaves)})
+	if err := x.executeParts(batches); err != nil {
+		x.movements.drainQueue()
+		return err
 	}
+	x.skippedCount = entryCount - len(x.leaves)
 	x.movements.drainQueue()
 	x.fillEntries(batches)
 	if err := x.settleQueues(); err != nil {
@@ -214,20 +215,20 @@ func (x *blockRun) executeEntries(parent *Execution) error {
 	return x.err
 }
 
-func (x *blockRun) executeBatch(batchIndex uint16, planned plannedBatch) {
-	batch := x.proposed[batchIndex]
-	x.Keys.WarmSlots(batch.KeyHashes)
-	start := 0
+func (x *blockRun) executePart(batches []plannedBatch, batchIndex, partIndex int) {
+	batch, planned, firstRow := x.proposed[batchIndex], batches[batchIndex], len(x.Rows)
+	part := batch.parts[partIndex]
+	start := part.start
 	enqueueUpTo := func(end int) {
 		x.movements.enqueueRange(planRange{planned.plans[start:end], batch.AccountHashes[2*start : 2*end]})
 		start = end
 	}
-	for entryIndex := range batch.Entries {
+	for entryIndex := part.start; entryIndex < part.end; entryIndex++ {
 		entry, plan := &batch.Entries[entryIndex], &planned.plans[entryIndex]
 		if !plan.isPlanned {
 			enqueueUpTo(entryIndex)
 			x.movements.drainQueue()
-			x.executeOtherEntry(batchIndex, entryIndex, planned.states)
+			x.executeOtherEntry(uint16(batchIndex), entryIndex, planned.states)
 			continue
 		}
 		if x.Registry != x.parentRegistry {
@@ -235,7 +236,8 @@ func (x *blockRun) executeBatch(batchIndex uint16, planned plannedBatch) {
 		}
 		x.claimPosition(entry, plan, batch.KeyHashes[entryIndex])
 	}
-	enqueueUpTo(len(batch.Entries))
+	enqueueUpTo(part.end)
+	x.partRows[batchIndex][partIndex] = rowRange{firstRow, len(x.Rows)}
 }
 
 // executeOtherEntry executes an entry that planEntry leaves out.

@@ -25,6 +25,7 @@ type Batch struct {
 	KeyHashes, AccountHashes []uint64
 	// signedEndingCount is the number of its posts, voids and cancellations.
 	signedEndingCount int
+	parts             []batchPart
 	Prefetch          atomic.Pointer[Prefetch]
 }
 
@@ -159,7 +160,7 @@ func (b *Batch) warmTransfers() (sum uint64) {
 
 // PrepareBatch does the work on batch that does not depend on its block.
 func (e *Executor) PrepareBatch(batch *protocol.Batch, findBlockHash BlockHashFinder) *Batch {
-	prepared := &Batch{Batch: batch, Entries: ListEntries(e.network, batch)}
+	prepared := &Batch{Batch: batch, Entries: ListEntries(e.network, batch), parts: splitBatch(batch)}
 	prepared.KeyHashes, prepared.AccountHashes = make([]uint64, len(prepared.Entries)), make([]uint64, 2*len(prepared.Entries))
 	for index := range prepared.Entries {
 		entry := &prepared.Entries[index]

@@ -13,7 +13,7 @@ type State interface {
 	StateTable
 	GetHead() *Head
 	FindBalance(account protocol.AccountID) (StoredBalance, error)
-	// HasKey reports whether key has a row. hash is Hasher.HashTransferKey(key).
+	// HasKey reports whether key has a row. hash is Hasher.HashTransferKey(key). It is called concurrently.
 	HasKey(hash uint64, key protocol.TransferKey) (bool, error)
 	// ReadEntries is FindBalance, HasKey and FindEndedTransfer for each entry of batch, at an earlier height from which later has
 	// the changes up to the head. It is called concurrently.

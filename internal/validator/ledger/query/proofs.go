@@ -136,19 +136,35 @@ func (r *historyReader) buildEntryTree(height uint64) (*entryTree, error) {
 		}
 	}
 	addLedgerEndings()
-	for batchIndex, address := range record.BatchAddresses {
+	// getNextAddress returns 0 unless the next row is of a batch's entry.
+	getNextAddress := func() store.Address {
+		if len(leaves) == len(rows) || rows[len(leaves)].IsLedgerEnding() {
+			return 0
+		}
+		return record.ResolveAddress(rows[len(leaves)].Content)
+	}
+	addEntry := func(salt, contentHash protocol.Hash) {
+		salts, leaves = append(salts, salt), append(leaves, protocol.HashEntry(r.config.Network, salt, contentHash, rows[len(leaves)].Result))
+	}
+	// The entries of transactions with a predecessor follow all others, in another order.
+	type successorEntry struct{ salt, contentHash protocol.Hash }
+	successors := make(map[store.Address]successorEntry)
+	for batchIndex, batchAddress := range record.BatchAddresses {
 		batch, err := r.parseBatch(height, record, batchIndex)
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range execution.ListEntries(r.config.Network, batch) {
-			// An entry without a position has no row.
-			if len(leaves) == len(rows) || rows[len(leaves)].IsLedgerEnding() || record.ResolveAddress(rows[len(leaves)].Content) != address+store.RecordHeaderBytes+entry.Content.Address {
-				continue
+			address, salt := batchAddress+store.RecordHeaderBytes+entry.Content.Address, entry.Transaction.DeriveEntrySalt(r.config.Network, int(entry.Index))
+			if entry.Transaction.Predecessor != nil {
+				successors[address] = successorEntry{salt, entry.ContentHash}
+			} else if address == getNextAddress() { // An entry without a position has no row.
+				addEntry(salt, entry.ContentHash)
 			}
-			salt := entry.Transaction.DeriveEntrySalt(r.config.Network, int(entry.Index))
-			salts, leaves = append(salts, salt), append(leaves, protocol.HashEntry(r.config.Network, salt, entry.ContentHash, rows[len(leaves)].Result))
 		}
+	}
+	for entry, exists := successors[getNextAddress()]; exists; entry, exists = successors[getNextAddress()] {
+		addEntry(entry.salt, entry.contentHash)
 	}
 	if addLedgerEndings(); len(leaves) != len(rows) {
 		return nil, fmt.Errorf("block %d has %d entry rows, but its batches match %d", height, len(rows), len(leaves))

@@ -14,7 +14,7 @@ func (r *Registry) SupportsTransaction(transaction *protocol.Transaction) bool {
 // IsAuthorized reports whether the following block accepts the transaction's kind from the keys that it names. It
 // verifies no signature. Each transfer must also satisfy Transaction.MayDebit.
 func (r *Registry) IsAuthorized(transaction *protocol.Transaction) bool {
-	if transaction.GetKind() == protocol.TransferPlain {
+	if transaction.GetKind() == protocol.TransferPlain && transaction.Predecessor == nil {
 		return r.HasKey(transaction.Firm, getRole(transaction), transaction.PublicKey)
 	}
 	return r.SupportsTransaction(transaction) && r.CheckKeys(transaction) == nil

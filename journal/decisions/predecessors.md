@@ -1,0 +1,46 @@
+# Predecessors
+
+**Problem.** The ledger ordered transfers only inside a transaction of 64 KiB. So an underfunded request of 5,000 pacs.008 took 45 rounds, and a funded one lost its order if
+[another sender emptied the account](../bugs/connector-order-with-another-sender.md). That note has the attempts without a protocol change.
+
+## The rule
+
+A transaction may name an ID of its firm, and takes positions only once that ID has one. The ledger keeps no new state: the ID index answers for earlier blocks. The other options were rejected by reasoning, and not built.
+
+| Question | Decision | Why not the other option |
+| --- | --- | --- |
+| What is named | An ID | A transaction's hash needs a row of its own to outlast its block, and differs between two connectors that send one request. If it counts only inside a block, a slow link carries one transaction a round |
+| Order in a block | Successors follow all other transactions; each time, the first that is ready | Skipping an early one breaks most chains, because batches are unordered. Executing it right after its predecessor needs a lookup for every plain transfer |
+| A successor in an earlier block than its predecessor | Skipped and pruned; the sender repeats it | Holding it needs state, limits and an expiry in the ledger |
+| How it is repeated | With another nonce | The data plane ignores bytes that a recent block has listed, and a deadline fixes the expiry |
+| Operations and groups | No predecessor | The registry is then final before the first successor. A group's approvals do not cover it |
+
+A transaction without a position makes no other one ready, so the pruned block has the same order. Successors use the same plans and parallel steps as other transfers. A batch is split into parts when it is prepared, so a plain transfer has no further check.
+Rows no longer follow their batches, which pruning, proofs and the archiver had assumed.
+
+A faulty proposer can only delay a chain: each block that has its next transaction advances it. A faulty sender's cycles and unknown predecessors take no position and no disk space. They cost no allowance either, and only the API's and data plane's shares bound them.
+
+## The connector
+
+`ordering.Chain` submits all transactions at once. If one has no outcome 200 ms after its predecessor's, it signs the rest again. It repeats only after progress, so at most once for each transaction.
+
+- **An ID that was paid earlier is no predecessor,** because its successor could overtake the rest of that transaction. One lookup of the request's IDs precedes the chain. Two connectors with the same request may split it differently, and each ID still follows all earlier ones.
+- **A transaction that expires or is refused** leaves the later payments `pending`, and a retry continues them.
+- **If the lookup or a signature fails,** one transaction goes, which is exact too.
+- The rules for queue order are gone. The prediction from the balance remains for version 4, and for the payments behind one that is pending for a cause of its own.
+
+## Measurements
+
+5,000 pacs.008 from one account, with four validators in virtual time, which counts no CPU time. Five requests in a row at different phases of the round; the first includes the connector's start.
+
+| Round interval | Funds | Before | With predecessors |
+| --- | --- | --- | --- |
+| 2 s | A fifth | 91.6 to 94.4 s | 0.8 to 5.0 s, median 1.3 |
+| 2 s | All | 1.2 to 3.0 s, median 2.4 | 0.8 to 5.0 s, median 1.3 |
+| 250 ms | A fifth | 11.7 to 12.3 s | 1.1 to 2.3 s, median 1.4 |
+| 250 ms | All | 0.65 to 1.5 s, median 0.85 | 1.2 to 2.4 s, median 1.6 |
+
+**Cost.** At 250 ms, 3 MB take several rounds to spread, and the rest of a chain is sent again whenever a block has a successor without its predecessor. So the request takes five to ten rounds, and a funded one about twice as long as before.
+A proposer that leaves a batch out until it can list the predecessors would avoid that. A delay of 50 ms instead of 200 changed the medians to 1.1 and 1.2 s, but not the worst case, and would repeat more chains whose outcomes come from distant validators.
+
+A block of 100,000 plain transfers on one core (`BenchmarkPruning`, six alternating runs on a shared host) took 75 to 93 ms before and 76 to 91 ms after.
