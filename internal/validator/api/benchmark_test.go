@@ -64,3 +64,49 @@ func BenchmarkSubmitAndWait(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkFallback requests the outcomes of half a block with their proofs, as a client does from another firm's validator:
+// before the block, or in a hedge after it. The CPU figure includes the client, and starts at the commit.
+func BenchmarkFallback(b *testing.B) {
+	const blockLength, requestLength = 5000, 250
+	for _, isCertified := range []bool{false, true} {
+		b.Run(fmt.Sprint("certified=", isCertified), func(b *testing.B) {
+			f := newFixture(b)
+			var cpuTime, wallTime time.Duration
+			for b.Loop() {
+				transactions := make([]*protocol.Transaction, blockLength)
+				for index := range transactions {
+					transfer := f.newTransfer(1)
+					transfer.Reference = make([]byte, 342)
+					transactions[index] = f.sign(farExpiry, transfer)
+				}
+				var requests sync.WaitGroup
+				startRequests := func() {
+					for chunk := range slices.Chunk(listEncodings(transactions[:blockLength/2]), requestLength) {
+						requests.Go(func() {
+							options := client.SubmitOptions{Wait: time.Minute, WithProofs: true, IsRetry: isCertified}
+							require.NoError(b, f.operator.Submit(b.Context(), chunk, options, func(outcome client.Outcome) {
+								if outcome.Proof == nil {
+									b.Errorf("outcome %+v has no proof", outcome)
+								}
+							}))
+						})
+					}
+				}
+				if !isCertified {
+					startRequests()
+					f.takeQueue(blockLength / 2)
+				}
+				f.commitBlock(transactions...)
+				startCPU, commitTime := getCPUTime(), time.Now()
+				if isCertified {
+					startRequests()
+				}
+				requests.Wait()
+				cpuTime, wallTime = cpuTime+getCPUTime()-startCPU, wallTime+time.Since(commitTime)
+			}
+			b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N*blockLength/2), "cpu-µs/transfer")
+			b.ReportMetric(wallTime.Seconds()*1000/float64(b.N), "answer-ms")
+		})
+	}
+}

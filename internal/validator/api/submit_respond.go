@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/hex"
 	"net/http"
 	"slices"
 	"strconv"
@@ -76,7 +77,7 @@ var lineBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func appendOutcomeLine(lines []byte, outcome *wire.Outcome) []byte {
 	usual := wire.Outcome{
 		TransactionIndex: outcome.TransactionIndex, TransferIndex: outcome.TransferIndex, Firm: outcome.Firm, ID: outcome.ID,
-		Status: wire.StatusSettled, Result: protocol.ResultSettled, Position: outcome.Position,
+		Status: wire.StatusSettled, Result: protocol.ResultSettled, Position: outcome.Position, Proof: outcome.Proof,
 	}
 	if *outcome != usual {
 		encoded, _ := json.Marshal(outcome, jsontext.AllowInvalidUTF8(true)) // an Outcome always encodes
@@ -88,7 +89,17 @@ func appendOutcomeLine(lines []byte, outcome *wire.Outcome) []byte {
 	lines, _ = outcome.ID.AppendText(append(lines, `,"id":"`...))
 	lines = strconv.AppendUint(append(lines, `","status":"settled","result":"settled","position":{"height":`...), outcome.Position.Height, 10)
 	lines = strconv.AppendUint(append(lines, `,"index":`...), uint64(outcome.Position.Index), 10)
-	return append(lines, "}}\n"...)
+	if outcome.Proof == nil {
+		return append(lines, "}}\n"...)
+	}
+	lines = append(hex.AppendEncode(append(lines, `},"proof":{"salt":"`...), outcome.Proof.Salt[:]), `","path":[`...)
+	for index := range outcome.Proof.Path {
+		if index > 0 {
+			lines = append(lines, ',')
+		}
+		lines = append(hex.AppendEncode(append(lines, '"'), outcome.Proof.Path[index][:]), '"')
+	}
+	return append(lines, "]}}\n"...)
 }
 
 // addProofs adds the proof to each certified transfer at indexes. An outcome is right without one, so
@@ -111,8 +122,8 @@ func (b *submission) addProofs(indexes []int) {
 		if !b.server.ledger.HasCachedProofs(outcome.Position.Height) && b.worker.yield(ctx) != nil {
 			return
 		}
-		if proof, err := b.server.ledger.GetEntryProof(outcome.Key()); err == nil {
-			outcome.Proof = &wire.OutcomeProof{Salt: proof.Salt, Path: proof.Path}
+		if salt, path, err := b.server.ledger.GetEntryPath(outcome.Position); err == nil {
+			outcome.Proof = &wire.OutcomeProof{Salt: salt, Path: path}
 		}
 	}
 }

@@ -14,6 +14,10 @@ func TestOutcomeLineEqualsTheLibrarysEncoding(t *testing.T) {
 		func(*client.Outcome) {},
 		func(o *client.Outcome) { o.Status, o.Result = client.StatusRejected, protocol.ResultInsufficientFunds },
 		func(o *client.Outcome) { o.Proof = &client.OutcomeProof{Path: []protocol.Hash{{1}}} },
+		func(o *client.Outcome) { o.Proof = &client.OutcomeProof{Path: []protocol.Hash{}} },
+		func(o *client.Outcome) {
+			o.Proof = &client.OutcomeProof{Salt: protocol.Hash{0xab}, Path: []protocol.Hash{{1}, {2}, {31: 0xff}}}
+		},
 	} {
 		outcome := client.Outcome{
 			TransactionIndex: 4095, TransferIndex: 7, Firm: 1023, ID: client.NewTransferID(),

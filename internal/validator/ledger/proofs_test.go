@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -29,5 +31,22 @@ func TestCachedProofEqualsAnUncachedOne(t *testing.T) {
 	}
 	if actual := getProof(3); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("proof is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestEntryPathIsThatOfTheProof(t *testing.T) {
+	f := newFixture(t, largeLimits)
+	transfer := f.NewTransfer(ledgertest.NewAccount(0, 0), ledgertest.NewAccount(1, 0), 1)
+	f.CommitTransactions(f.BuildGovernance(), f.BuildPayment(transfer))
+	height := f.Head().Header.Height
+	salt, path, err := f.GetEntryPath(protocol.Position{Height: height, Index: 1})
+	require.NoError(t, err)
+	if proof := require.Value(f.GetEntryProof(protocol.TransferKey{ID: transfer.ID})); salt != proof.Salt || !slices.Equal(path, proof.Path) {
+		t.Errorf("salt is %s and path is %v, expected those of %+v", salt, path, proof)
+	}
+	for name, index := range map[string]uint32{"an operation": 0, "an index after the last": 2} {
+		if _, _, err := f.GetEntryPath(protocol.Position{Height: height, Index: index}); !errors.Is(err, ErrNotFound) {
+			t.Errorf("error for %s is %v, expected ErrNotFound", name, err)
+		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
@@ -22,6 +24,8 @@ type entryTree struct {
 	height uint64
 	salts  []protocol.Hash
 	merkle protocol.MerkleTree
+	// operationIndexes is sorted. Those entries have no proof.
+	operationIndexes []uint32
 }
 
 // entryTreeCache keeps the latest built trees, because a firm asks for many receipts of one block.
@@ -29,6 +33,8 @@ type entryTreeCache struct {
 	mutex      sync.Mutex
 	trees      []*entryTree // oldest first
 	entryCount int
+	// builds lets the requests that one block wakes share its tree.
+	builds singleflight.Group
 }
 
 func (c *entryTreeCache) findLocked(height uint64) *entryTree {
@@ -72,16 +78,48 @@ func (q *Reader) GetEntryProof(key protocol.TransferKey) (*protocol.EntryProof, 
 	})
 }
 
-func (r *historyReader) buildEntryProof(target *execution.EntryRow) (_ *protocol.EntryProof, err error) {
+// GetEntryPath returns the salt and the Merkle path of GetEntryProof, for a position that the caller got from this ledger.
+// With a cached tree it reads nothing.
+func (q *Reader) GetEntryPath(position protocol.Position) (salt protocol.Hash, path []protocol.Hash, err error) {
+	tree := q.entryTrees.find(position.Height)
+	if tree == nil {
+		if tree, err = readHistory(q, func(r *historyReader) (*entryTree, error) { return r.obtainEntryTree(position.Height) }); err != nil {
+			return salt, nil, err
+		}
+	}
+	if _, isOperation := slices.BinarySearch(tree.operationIndexes, position.Index); isOperation || int(position.Index) >= len(tree.salts) {
+		return salt, nil, fmt.Errorf("%w: block %d has no transfer at index %d", ErrNotFound, position.Height, position.Index)
+	}
+	return tree.salts[position.Index], tree.merkle.GetPath(int(position.Index)), nil
+}
+
+func (r *historyReader) obtainEntryTree(height uint64) (*entryTree, error) {
+	cache := &r.reader.entryTrees
+	if tree := cache.find(height); tree != nil {
+		return tree, nil
+	}
+	buildTree := func() (*entryTree, error) {
+		tree, err := r.buildEntryTree(height)
+		if err == nil {
+			cache.add(tree)
+		}
+		return tree, err
+	}
+	// Only the reader itself is reported to HandleSlowArchiveReads, so no other may wait for it.
+	if r.isArchived(height) {
+		return buildTree()
+	}
+	tree, err, _ := cache.builds.Do(fmt.Sprint(height), func() (any, error) { return buildTree() })
+	return tree.(*entryTree), err
+}
+
+func (r *historyReader) buildEntryProof(target *execution.EntryRow) (*protocol.EntryProof, error) {
 	if target.Kind == execution.KindOperation {
 		return nil, fmt.Errorf("%w: ID %s is an operation, not a transfer", ErrNotFound, target.ID)
 	}
-	tree := r.reader.entryTrees.find(target.Height)
-	if tree == nil {
-		if tree, err = r.buildEntryTree(target.Height); err != nil {
-			return nil, err
-		}
-		r.reader.entryTrees.add(tree)
+	tree, err := r.obtainEntryTree(target.Height)
+	if err != nil {
+		return nil, err
 	}
 	proof := &protocol.EntryProof{
 		Firm: target.GetOwner(), Position: target.GetPosition(), Result: target.Result,
@@ -169,5 +207,11 @@ func (r *historyReader) buildEntryTree(height uint64) (*entryTree, error) {
 	if addLedgerEndings(); len(leaves) != len(rows) {
 		return nil, fmt.Errorf("block %d has %d entry rows, but its batches match %d", height, len(rows), len(leaves))
 	}
-	return &entryTree{height: height, salts: salts, merkle: protocol.NewMerkleTree(r.config.Network, leaves)}, nil
+	tree := &entryTree{height: height, salts: salts, merkle: protocol.NewMerkleTree(r.config.Network, leaves)}
+	for index := range rows {
+		if rows[index].Kind == execution.KindOperation {
+			tree.operationIndexes = append(tree.operationIndexes, uint32(index))
+		}
+	}
+	return tree, nil
 }
