@@ -153,6 +153,7 @@ func (a *attempt) handleReport(ctx context.Context, report *Outcome) {
 		a.dispatcher.hedgeBudget = min(a.dispatcher.hedgeBudget+hedgeCredit, maxHedgeBudget)
 		if a.isAcknowledged && !a.isRetry {
 			a.dispatcher.latency.addSample(now.Sub(a.sendTime), now)
+			v.answeredSendTime = getLater(v.answeredSendTime, a.sendTime)
 		}
 	} else if last := reported.lastAttempt; isCertified && last.isAcknowledged && slices.Contains(reported.attempts, last) {
 		// This report may cancel the last attempt before that repeats it.

@@ -132,6 +132,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.endpoints, c.confirmer.fallbacks = endpoints[:len(config.URLs)], endpoints[len(config.URLs):]
 	c.confirmer.client, c.bundler.client = c, c
+	c.confirmer.headers, c.confirmer.retryTimes = make(map[uint64]*protocol.Header), make(map[string]time.Time)
 	c.transfers, c.operations = newDispatcher(c, c.confirmer.fallbacks), newDispatcher(c, nil)
 	c.confirmer.startRefresh()
 	return c, nil

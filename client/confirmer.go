@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -35,18 +37,15 @@ type confirmer struct {
 	ownIndex atomic.Int64
 	trust    atomic.Pointer[trustedHeader]
 
-	// sources has a *proofSource for each fallback's URL, so that one that stalls delays no other.
-	sources sync.Map
-}
-
-// proofSource caches what was fetched from one validator. Its lock makes concurrent requests share a fetch.
-type proofSource struct {
-	lock         chan struct{} // has an element while it is held
+	// fetches lets concurrent requests share a read of one URL. So a fallback that stalls delays no other, nor one block another.
+	fetches singleflight.Group
+	// mutex guards the fields below. What one fallback has proved holds for all.
+	mutex        sync.Mutex
+	headers      map[uint64]*protocol.Header
 	snapshot     *protocol.Snapshot
 	snapshotHash protocol.Hash
-	headers      map[uint64]*protocol.Header
-	// retryTime keeps each outcome of a block from repeating a fetch that failed.
-	retryTime time.Time
+	// retryTimes, by a fallback's URL, keeps each outcome of a block from repeating a fetch that failed.
+	retryTimes map[string]time.Time
 }
 
 // verifyOutcome reports whether report, from endpoint, proves the position and result of a transfer of transaction.
@@ -73,43 +72,54 @@ func (f *confirmer) verifyOutcome(ctx context.Context, endpoint *Endpoint, trans
 
 // fetchHeader returns the verified header at height, or nil.
 func (f *confirmer) fetchHeader(ctx context.Context, endpoint *Endpoint, height uint64) *protocol.Header {
-	value, _ := f.sources.LoadOrStore(endpoint.URL, &proofSource{lock: make(chan struct{}, 1)})
-	source := value.(*proofSource)
+	f.mutex.Lock()
+	header, retryTime := f.headers[height], f.retryTimes[endpoint.URL]
+	f.mutex.Unlock()
+	if header != nil || time.Now().Before(retryTime) {
+		return header
+	}
+	results := f.fetches.DoChan(fmt.Sprint(endpoint.URL, " ", height), func() (any, error) {
+		// Other requests share the result, so the cancellation of this one must not end the fetch.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.client.config.AttemptTimeout)
+		defer cancel()
+		header, err := f.fetchVerifiedHeader(ctx, endpoint, height)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if err != nil {
+			f.retryTimes[endpoint.URL] = time.Now().Add(checkInterval)
+			return header, nil // the firm's own validators confirm the outcome instead
+		}
+		maps.DeleteFunc(f.headers, func(cached uint64, _ *protocol.Header) bool {
+			return max(cached, height)-min(cached, height) > maxCachedHeaders
+		})
+		f.headers[height] = header
+		return header, nil
+	})
 	select {
-	case source.lock <- struct{}{}:
-		defer func() { <-source.lock }()
+	case result := <-results:
+		return result.Val.(*protocol.Header)
 	case <-ctx.Done():
 		return nil
 	}
-	if header, isCached := source.headers[height]; isCached || time.Now().Before(source.retryTime) {
-		return header
-	}
-	// Other requests share the result, so the cancellation of this one must not end the fetch.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.client.config.AttemptTimeout)
-	defer cancel()
-	header, err := f.fetchVerifiedHeader(ctx, endpoint, source, height)
-	if err != nil {
-		source.retryTime = time.Now().Add(checkInterval)
-		return nil // the firm's own validators confirm the outcome instead
-	}
-	if source.headers == nil {
-		source.headers = make(map[uint64]*protocol.Header)
-	}
-	maps.DeleteFunc(source.headers, func(cached uint64, _ *protocol.Header) bool {
-		return max(cached, height)-min(cached, height) > maxCachedHeaders
-	})
-	source.headers[height] = header
-	return header
 }
 
-func (f *confirmer) fetchVerifiedHeader(ctx context.Context, endpoint *Endpoint, source *proofSource, height uint64) (*protocol.Header, error) {
-	trust, config := f.trust.Load(), &f.client.config
+func (f *confirmer) findHeader(height uint64) *protocol.Header {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.headers[height]
+}
+
+func (f *confirmer) fetchVerifiedHeader(ctx context.Context, endpoint *Endpoint, height uint64) (*protocol.Header, error) {
+	trust := f.trust.Load()
 	if trust == nil || time.Now().After(trust.expiry) {
 		return nil, errors.New("no recent header of the firm's own validators is known")
 	}
 	var block Block
 	if err := endpoint.Get(ctx, fmt.Sprint("/v1/blocks/", height), nil, &block); err != nil {
 		return nil, err
+	}
+	if header := f.findHeader(height); header != nil {
+		return header, nil // another fallback was faster
 	}
 	if block.Header.Height != height {
 		return nil, fmt.Errorf("%s returned block %d, expected %d", endpoint.URL, block.Header.Height, height)
@@ -118,19 +128,40 @@ func (f *confirmer) fetchVerifiedHeader(ctx context.Context, endpoint *Endpoint,
 	if hash != trust.header.SnapshotHash && hash != trust.header.NextSnapshotHash {
 		return nil, fmt.Errorf("snapshot %s of block %d is not trusted", hash, height)
 	}
-	if source.snapshotHash != hash {
-		var response EpochSnapshot
-		if err := endpoint.Get(ctx, fmt.Sprintf("/v1/epochs/%d/snapshot", trust.genesis.Parameters.GetEpoch(height)), nil, &response); err != nil {
-			return nil, err
-		}
-		if response.Snapshot == nil || response.Snapshot.Hash(config.Network) != hash {
-			return nil, fmt.Errorf("the snapshot of block %d does not have hash %s", height, hash)
-		}
-		source.snapshot, source.snapshotHash = response.Snapshot, hash
+	snapshot, err := f.fetchSnapshot(ctx, endpoint, trust.genesis.Parameters.GetEpoch(height), hash)
+	if err != nil {
+		return nil, err
 	}
-	if err := config.Verifier.VerifyBlock(trust.genesis, source.snapshot, &block.CertifiedHeader); err != nil {
+	if err := f.client.config.Verifier.VerifyBlock(trust.genesis, snapshot, &block.CertifiedHeader); err != nil {
 		return nil, err
 	}
 	f.advanceTrust(trust.genesis, &block.Header, trustLifetime)
 	return &block.Header, nil
+}
+
+// fetchSnapshot returns the snapshot of epoch, if it has hash.
+func (f *confirmer) fetchSnapshot(ctx context.Context, endpoint *Endpoint, epoch uint64, hash protocol.Hash) (*protocol.Snapshot, error) {
+	f.mutex.Lock()
+	cached, cachedHash := f.snapshot, f.snapshotHash
+	f.mutex.Unlock()
+	if cached != nil && cachedHash == hash {
+		return cached, nil
+	}
+	snapshot, err, _ := f.fetches.Do(fmt.Sprint(endpoint.URL, " ", hash), func() (any, error) {
+		var response EpochSnapshot
+		if err := endpoint.Get(ctx, fmt.Sprintf("/v1/epochs/%d/snapshot", epoch), nil, &response); err != nil {
+			return nil, err
+		}
+		if response.Snapshot == nil || response.Snapshot.Hash(f.client.config.Network) != hash {
+			return nil, fmt.Errorf("the snapshot of epoch %d does not have hash %s", epoch, hash)
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.snapshot, f.snapshotHash = response.Snapshot, hash
+		return response.Snapshot, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.(*protocol.Snapshot), nil
 }

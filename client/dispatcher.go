@@ -41,6 +41,9 @@ type dispatcher struct {
 	// lastFailureTime is the latest at which one of the firm's own validators was marked as slow.
 	lastFailureTime time.Time
 
+	// checkedSendTime is the latest answeredSendTime of any validator at the previous check.
+	checkedSendTime time.Time
+
 	timing      probeTiming
 	head        ledgerHead
 	latency     latencyFloor

@@ -43,7 +43,7 @@ func (d *dispatcher) assignHedges(now time.Time) {
 					continue
 				}
 				target := d.selectNextValidator(now, late, v)
-				if target == nil || target.hasFailed(now) {
+				if target == nil || target.hasFailed(now) || target.currentDelay > hedgeDelay && !v.hasFailed(now) {
 					continue
 				}
 				if cost := late.getHedgeCost(target, now); cost == 0 || budget > 0 {
@@ -73,16 +73,15 @@ func (d *dispatcher) selectNextValidator(now time.Time, moved *item, source *val
 		}
 	}
 	d.candidates = candidates
-	switch {
-	case len(candidates) == 0:
+	if len(candidates) == 0 {
 		return nil
-	case source.isUndelivering(now):
-		// No probe shows which candidates share that fault. Each gets a part, so the next block shows it for all.
-		d.spreadCount++
-		return candidates[d.spreadCount%len(candidates)]
-	default:
-		return candidates[max(slices.IndexFunc(candidates, func(v *validator) bool { return !v.isPaused(now) }), 0)]
 	}
+	// No probe shows which candidates share a failure to deliver. Each then gets a part, so the next block shows it for all.
+	if !source.isUndelivering(now) {
+		candidates = d.selectFastest(candidates, now)
+	}
+	d.spreadCount++
+	return candidates[d.spreadCount%len(candidates)]
 }
 
 // rankSuccessor orders the validators to which an item can move from source. The lowest rank is the best.
@@ -96,7 +95,7 @@ func (d *dispatcher) rankSuccessor(now time.Time, moved *item, source, v *valida
 		return class - 2*classCount
 	case !source.isUndelivering(now) || !v.isHealthy(now):
 		return class
-	case v.isDelivering(now):
+	case v.isDelivering(now) && !v.isDelayed:
 		return class - classCount
 	default:
 		return class ^ classFallback // the firm's other validators may share the network of source

@@ -48,6 +48,7 @@ type model struct {
 	lastID     uint64
 	// Each validator's counts are summed.
 	requestCount, receivedCount, refusedCount, signatureCount int
+	verifiedBlockCount                                        int
 }
 
 type modelValidator struct {
@@ -62,6 +63,8 @@ type modelValidator struct {
 	lagBlocks, claimedHeight uint64
 	// outcomeDelay is the time from a block to its outcomes.
 	outcomeDelay time.Duration
+	// broadcastDelay is added to modelCutoff, and headerDelay to the round trip of a block's read.
+	broadcastDelay, headerDelay time.Duration
 	// isUnreachable refuses connections at once, and omitsProofs answers as an overloaded validator does.
 	isUnreachable, omitsProofs bool
 	height                     uint64
@@ -85,7 +88,7 @@ var (
 func (m *model) VerifyBlock(_ *protocol.Genesis, _ *protocol.Snapshot, block *protocol.CertifiedHeader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if block.Header.Height > m.height {
+	if m.verifiedBlockCount++; block.Header.Height > m.height {
 		return fmt.Errorf("block %d is not certified", block.Header.Height)
 	}
 	return nil
@@ -149,7 +152,7 @@ func (m *model) certifyBlock() {
 		if !v.isCutOff {
 			v.height = max(v.height, m.height-v.lagBlocks)
 		}
-		for len(v.queue) > 0 && !v.isFrozen && !v.isMute && !v.isCutOff && time.Since(v.queue[0].arrivalTime) >= modelCutoff && (m.blockLimit == 0 || count < m.blockLimit) {
+		for len(v.queue) > 0 && !v.isFrozen && !v.isMute && !v.isCutOff && time.Since(v.queue[0].arrivalTime) >= modelCutoff+v.broadcastDelay && (m.blockLimit == 0 || count < m.blockLimit) {
 			if _, isCertified := m.positions[v.queue[0].id]; !isCertified {
 				m.positions[v.queue[0].id] = protocol.Position{Height: m.height, Index: uint32(count)}
 				count++
@@ -171,12 +174,15 @@ func (m *model) waitUntil(ctx context.Context, isMet func() bool) bool {
 func (m *model) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, v := request.Context(), m.validators[require.Value(strconv.Atoi(request.URL.Host))]
 	m.mutex.Lock()
-	isUnreachable := v.isUnreachable
+	isUnreachable, roundTrip := v.isUnreachable, modelRoundTrip
+	if strings.HasPrefix(request.URL.Path, "/v1/blocks/") {
+		roundTrip += v.headerDelay
+	}
 	m.mutex.Unlock()
 	if isUnreachable {
 		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	}
-	time.Sleep(modelRoundTrip)
+	time.Sleep(roundTrip)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.waitUntil(ctx, func() bool { return !v.isFrozen }) {

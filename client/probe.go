@@ -6,11 +6,8 @@ import (
 	"time"
 )
 
-// claimDelay is the time for which only a fallback must have shown a block before the client verifies its certificate.
-// The firm's own validators usually show it sooner, at no cost.
-const claimDelay = 3 * checkInterval / 2
-
-// heightClaim is a height that only a fallback has shown.
+// heightClaim is a height that only a fallback has shown. The client verifies its certificate at the second probe after that,
+// because the firm's own validators usually show the block sooner, at no cost.
 type heightClaim struct {
 	height      uint64
 	time        time.Time
@@ -64,6 +61,7 @@ func (d *dispatcher) finishProbe(v *validator, health *Health, err error) {
 func (d *dispatcher) observeHeight(v *validator, height uint64, probeTime, now time.Time) {
 	v.blocks.observeHeight(height, now)
 	lag := d.head.getLag(height, probeTime)
+	v.lag = lag
 	v.delay.addSample(now.Sub(probeTime)+lag, now)
 	if v.isLagging = lag > maxLagTime; v.isLagging {
 		d.markSlow(v, now)
@@ -74,7 +72,7 @@ func (d *dispatcher) observeHeight(v *validator, height uint64, probeTime, now t
 	case claim.isVerifying:
 	case claim.height <= d.head.height:
 		*claim = heightClaim{height: height, time: now}
-	case now.Sub(claim.time) >= claimDelay:
+	case now.Sub(claim.time) >= 3*d.timing.checkInterval/2:
 		claim.isVerifying = true
 		go d.verifyClaim(v, *claim)
 	}

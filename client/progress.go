@@ -30,7 +30,7 @@ const (
 // probeTiming decides how soon a frozen validator is noticed.
 type probeTiming struct {
 	checkInterval time.Duration
-	// comparesDelays probes the firm's standby validators at each check.
+	// comparesDelays probes the standby validators at each check, and lets a fallback replace a slow validator.
 	comparesDelays bool
 	// A validator is silent once a probe has had no answer for minSilence plus two round trips.
 	minSilence time.Duration
@@ -59,10 +59,13 @@ func (f *latencyFloor) addSample(latency time.Duration, now time.Time) {
 	f.current = min(f.current, latency)
 }
 
+func (f *latencyFloor) get() time.Duration {
+	return cmp.Or(min(f.current, cmp.Or(f.previous, f.current)), minInclusionAge)
+}
+
 // getInclusionAge returns the age above which a transfer is expected in a block.
 func (f *latencyFloor) getInclusionAge() time.Duration {
-	floor := cmp.Or(min(f.current, cmp.Or(f.previous, f.current)), minInclusionAge)
-	return min(max(floor+inclusionMargin, minInclusionAge), maxInclusionAge)
+	return min(max(f.get()+inclusionMargin, minInclusionAge), maxInclusionAge)
 }
 
 // blockClock has the times at which the probes of one validator showed new blocks.
@@ -128,12 +131,17 @@ func (h *ledgerHead) observeHeight(height uint64, firstTime time.Time) {
 	}
 }
 
-func (h *ledgerHead) selectProbeTiming() probeTiming {
+// getRoundInterval returns the mean time between the latest blocks, or 0 if it is unknown.
+func (h *ledgerHead) getRoundInterval() time.Duration {
 	if len(h.observations) < 2 {
-		return defaultProbeTiming
+		return 0
 	}
 	first, last := h.observations[0], h.observations[len(h.observations)-1]
-	if last.time.Sub(first.time).Seconds()/float64(last.height-first.height) > maxShortRound.Seconds() {
+	return time.Duration(float64(last.time.Sub(first.time)) / float64(last.height-first.height))
+}
+
+func (h *ledgerHead) selectProbeTiming() probeTiming {
+	if len(h.observations) < 2 || h.getRoundInterval() > maxShortRound {
 		return defaultProbeTiming
 	}
 	return shortRoundProbeTiming
@@ -151,6 +159,7 @@ func (h *ledgerHead) getLag(height uint64, probeTime time.Time) time.Duration {
 
 // checkValidators finds the late requests, assigns hedges and deferred items, and starts probes.
 func (d *dispatcher) checkValidators(now time.Time) {
+	d.compareDelays(now)
 	needsStandby := false
 	for _, v := range d.validators {
 		v.assigned = nil
@@ -167,7 +176,7 @@ func (d *dispatcher) checkValidators(now time.Time) {
 	ownCount := len(d.client.endpoints)
 	for _, v := range d.validators {
 		isStandby := v.isFallback || (v.index+ownCount-d.getPreferredIndex())%ownCount < 2*d.spread.getValidatorCount()+spareProbeCount
-		isDue := needsStandby || d.timing.comparesDelays && !v.isFallback || !v.isHealthy(now) || now.Sub(v.lastProbeTime) >= standbyInterval
+		isDue := needsStandby || d.timing.comparesDelays || !v.isHealthy(now) || now.Sub(v.lastProbeTime) >= standbyInterval
 		if v.attempts.Len() > 0 || (isStandby && isDue) {
 			d.startProbe(v, now)
 		}
@@ -198,7 +207,8 @@ func (d *dispatcher) markLateAttempts(v *validator, now time.Time) (isWaitingLon
 		} else if isUnacknowledged {
 			d.markSlow(v, now)
 		}
-		request.isLate = hasFailed || hasSkippedBlock && isSpreadOver || isSkipped || isUnacknowledged
+		isOverdue := v.currentDelay > hedgeDelay && now.Sub(request.sendTime) > d.latency.get()+hedgeDelay
+		request.isLate = hasFailed || isOverdue || hasSkippedBlock && isSpreadOver || isSkipped || isUnacknowledged
 	}
 	return isWaitingLong
 }

@@ -7,10 +7,22 @@ import (
 
 const shortRoundInterval = 250 * time.Millisecond
 
-func TestLagWithinBlockSpreadIsNoFailureAtShortRounds(t *testing.T) {
+func TestLagAtShortRoundsRepeatsOnlyTheTransfersThatItDelaysLong(t *testing.T) {
 	t.Parallel()
-	runModelAtInterval(t, 3, 0, shortRoundInterval, func(t *testing.T, m *model) {
-		m.schedule(2*time.Second, func() { m.validators[0].lagBlocks, m.validators[2].isFrozen = 3, true })
+	// 150 transfers are open during the latency of a validator that lacks three blocks.
+	for lagBlocks, maxRepeatedCount := range map[uint64]int{1: 0, 3: 150} {
+		runModelAtInterval(t, 3, 0, shortRoundInterval, func(t *testing.T, m *model) {
+			m.schedule(2*time.Second, func() { m.validators[0].lagBlocks, m.validators[2].isFrozen = lagBlocks, true })
+			m.sendLoad(100, 20*time.Second)
+			expectAtMost(t, "repeated transfers", m.receivedCount-2000, maxRepeatedCount)
+		})
+	}
+}
+
+func TestDelayOfTheOnlyWorkingValidatorRepeatsNoTransfer(t *testing.T) {
+	t.Parallel()
+	runModelAtInterval(t, 2, 0, shortRoundInterval, func(t *testing.T, m *model) {
+		m.schedule(2*time.Second, func() { m.validators[0].lagBlocks, m.validators[1].isFrozen = 3, true })
 		m.sendLoad(100, 20*time.Second)
 		expectAtMost(t, "repeated transfers", m.receivedCount-2000, 0)
 	})

@@ -33,24 +33,15 @@ func (s *spread) addBytes(byteCount int, now time.Time) {
 func (s *spread) getValidatorCount() int { return 1 + s.extraCount }
 
 // selectValidator returns the validator for the next request, or nil. It considers only the best class, so a pause never sends load to a
-// worse one. Requests rotate among the first validators that are neither paused nor clearly slower than the others. If all are paused,
-// it returns the one whose pause ends first.
+// worse one. Requests rotate among the result of selectFastest.
 func (d *dispatcher) selectValidator(now time.Time) *validator {
 	candidates := d.listBestClass(now)
 	if len(candidates) == 0 {
 		return nil
 	}
-	first := slices.MinFunc(candidates, func(a, b *validator) int { return getLater(a.resumeTime, now).Compare(getLater(b.resumeTime, now)) })
-	if first.isPaused(now) {
-		return first
-	}
-	// The delay of a validator without a recent answer is unknown.
-	candidates = slices.DeleteFunc(candidates, func(v *validator) bool { return v.isPaused(now) || v != first && !v.hasAnsweredLately(now) })
-	count := d.spread.getValidatorCount()
-	candidates = dropSlowValidators(candidates, count, now)
-	candidates = candidates[:min(len(candidates), count)]
+	candidates = d.selectFastest(candidates, now)
 	for offset := range candidates {
-		if v := candidates[(d.requestCount+offset)%len(candidates)]; v.getAllowedBytes() > 0 {
+		if v := candidates[(d.requestCount+offset)%len(candidates)]; v.getAllowedBytes() > 0 || v.isPaused(now) {
 			return v
 		}
 	}
@@ -74,14 +65,22 @@ func (d *dispatcher) listBestClass(now time.Time) []*validator {
 	return candidates
 }
 
-// dropSlowValidators removes the candidates whose delay clearly exceeds the median of the lowest count delays. At least half
-// of count remain, so one fast validator does not get the whole load.
-func dropSlowValidators(candidates []*validator, count int, now time.Time) []*validator {
-	delays := make([]time.Duration, len(candidates))
+// selectFastest returns as many of the first candidates as the rate needs. It omits those that are paused, or whose delay clearly exceeds
+// the median of that many lowest delays. At least half remain, so one fast validator does not get the whole load.
+// If all are paused, it returns the one whose pause ends first.
+func (d *dispatcher) selectFastest(candidates []*validator, now time.Time) []*validator {
+	first := slices.MinFunc(candidates, func(a, b *validator) int { return getLater(a.resumeTime, now).Compare(getLater(b.resumeTime, now)) })
+	if first.isPaused(now) {
+		return append(candidates[:0], first)
+	}
+	// The delay of a validator without a recent answer is unknown.
+	candidates = slices.DeleteFunc(candidates, func(v *validator) bool { return v.isPaused(now) || v != first && !v.hasAnsweredLately(now) })
+	count, delays := d.spread.getValidatorCount(), make([]time.Duration, len(candidates))
 	for index, v := range candidates {
 		delays[index] = v.delay.get(now)
 	}
 	slices.Sort(delays)
 	maxDelay := delays[(min(count, len(delays))-1)/2] + drawDelayMargin()
-	return slices.DeleteFunc(candidates, func(v *validator) bool { return v.delay.get(now) > maxDelay })
+	candidates = slices.DeleteFunc(candidates, func(v *validator) bool { return v.delay.get(now) > maxDelay })
+	return candidates[:min(len(candidates), count)]
 }

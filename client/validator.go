@@ -52,6 +52,12 @@ type validator struct {
 	claim          heightClaim
 	// isLagging reports that its latest probe lacked a block that another validator had shown blockSpread earlier.
 	isLagging bool
+	// lag is that of its latest probe, and currentDelay is from the latest check.
+	lag, currentDelay time.Duration
+	// isDelayed selects classDelayed until the next check.
+	isDelayed bool
+	// answeredSendTime is the send time of its latest request that got an outcome without a retry.
+	answeredSendTime time.Time
 }
 
 func (v *validator) isPaused(now time.Time) bool { return now.Before(v.resumeTime) }
@@ -78,6 +84,8 @@ func (v *validator) isDelivering(now time.Time) bool {
 // Classes of validators, from best to worst. classFallback is added to the others.
 const (
 	classHealthy = 2 * iota
+	// classDelayed is one of the firm's own that is clearly slower than a fallback.
+	classDelayed
 	// classUnprobed has not answered lately, although another has just failed and they may share the fault.
 	classUnprobed
 	classRecovered
@@ -98,6 +106,8 @@ func (d *dispatcher) classifyValidator(v *validator, now time.Time) int {
 		class = classRecovered
 	case now.Sub(d.lastFailureTime) < slowPeriod && !v.hasAnsweredLately(now):
 		class = classUnprobed
+	case v.isDelayed:
+		class = classDelayed
 	}
 	if v.isFallback {
 		class += classFallback
