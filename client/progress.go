@@ -108,6 +108,9 @@ func (b *blockClock) hasSkipped(sendTime, progressTime time.Time, inclusionAge t
 // maxLagTime is the time after one validator has shown a block from which another one lags without it.
 const maxLagTime = blockSpread - checkInterval/2
 
+// maxUnobservedBlocks bounds the blocks before an observation whose times getLag estimates.
+const maxUnobservedBlocks = 8
+
 // ledgerHead has the latest heights that the firm's own validators showed, or that a fallback proved.
 type ledgerHead struct {
 	height uint64
@@ -151,7 +154,12 @@ func (h *ledgerHead) selectProbeTiming() probeTiming {
 func (h *ledgerHead) getLag(height uint64, probeTime time.Time) time.Duration {
 	for _, observation := range h.observations {
 		if height < observation.height {
-			return max(probeTime.Sub(observation.time), 0)
+			firstTime := observation.time
+			// At short rounds, the client verifies only some of the blocks that a fallback shows.
+			if interval := h.getRoundInterval(); interval <= maxShortRound {
+				firstTime = firstTime.Add(-time.Duration(min(observation.height-height-1, maxUnobservedBlocks)) * interval)
+			}
+			return max(probeTime.Sub(firstTime), 0)
 		}
 	}
 	return 0
