@@ -27,7 +27,7 @@ import (
 const (
 	// maxChildRate and maxRootRate bound the sampled requests a second with a sampled traceparent, and without any. A
 	// ratio would let the cost grow with the load, and a caller may sample all of its requests.
-	maxChildRate, maxRootRate = 100, 10
+	maxChildRate, maxRootRate = 25, 5
 	serviceName               = "dovetail-connector"
 	// flushTimeout is the longest delay that a collector adds to a shutdown.
 	flushTimeout       = time.Second

@@ -70,6 +70,23 @@ func TestStalledCollectorBlocksNoRequest(t *testing.T) {
 	}
 }
 
+func TestFailedExportsAreCountedAndLoggedOnce(t *testing.T) {
+	collector := httptest.NewServer(http.NotFoundHandler())
+	defer collector.Close()
+	var log strings.Builder
+	registry := prometheus.NewRegistry()
+	created := require.Value(New(collector.URL, registry, slog.New(slog.NewTextHandler(&log, nil))))
+	defer created.Close()
+	for range 2 {
+		measurePayment(created, newRequest(sampledParent))
+		require.NoError(t, created.provider.ForceFlush(t.Context()))
+	}
+	failureCount := require.Value(registry.Gather())[1].GetMetric()[0].GetCounter().GetValue()
+	if failureCount != 2 || strings.Count(log.String(), "span export failed") != 1 {
+		t.Errorf("the failure count is %v and the log is %q, expected 2 and one line", failureCount, log.String())
+	}
+}
+
 func TestInvalidEndpointIsRefusedWithoutItsCredential(t *testing.T) {
 	for _, endpoint := range []string{"127.0.0.1:4318", "grpc://127.0.0.1:4317", "http://", "http://user:secret@127.0.0.1", "http://127.0.0.1?key=secret"} {
 		if _, err := New(endpoint, prometheus.NewRegistry(), nil); err == nil || strings.Contains(err.Error(), "secret") {
