@@ -28,8 +28,8 @@ func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp p
 		if err == nil {
 			execution, err = n.ledger.Execute(parent, timestamp, manifest)
 		}
-		// A concurrent commit changes what a nil parent means, so the result would be of another block.
-		if n.ledger.Head().Hash == head.Hash {
+		// A concurrent commit changes what a nil parent means, so the result would be of another block. That of parent itself does not.
+		if currentHash := n.ledger.Head().Hash; currentHash == head.Hash || currentHash == parentHash && err == nil {
 			return execution, err
 		}
 	}

@@ -98,3 +98,30 @@ func TestRefusedEvidenceDoesNotStopTheValidator(t *testing.T) {
 		require.NoError(t, errors.Join(n.performSlowAction(t.Context(), consensus.StoreEvidence{Evidence: evidence}), n.ledger.Err()))
 	})
 }
+
+func TestExecutionDuringTheCommitOfItsParentGivesTheSameHeader(t *testing.T) {
+	inspectNode(t, Options{}, func(n *node, network *devnet.Network) {
+		for round := range 20 {
+			head := n.ledger.Head()
+			parent := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Parent: head.Hash}, Manifest: addBatches(t, n, network, 100*round, 1)}}
+			parent.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 1)
+			require.Value(n.ledger.Execute(nil, head.Header.Timestamp+1, parent.Manifest)).FillHeader(&parent.Header)
+			parentHash := parent.Header.Hash(n.network)
+			parentExecution := require.Value(n.obtainExecution(t.Context(), parentHash, &parent.Block, nil))
+			manifest := addBatches(t, n, network, 100*round+1, 20)
+			executeChild := func() (header protocol.Header) {
+				require.Value(n.executeBlock(parentHash, parent.Header.Height+1, parent.Header.Timestamp+1, manifest)).FillHeader(&header)
+				return header
+			}
+			expected, commitErrs := executeChild(), make(chan error, 1)
+			go func() { commitErrs <- n.ledger.Commit(parent, parentExecution) }()
+			for isCommitted := false; !isCommitted; {
+				isCommitted = len(commitErrs) > 0
+				if actual := executeChild(); actual.Hash(n.network) != expected.Hash(n.network) {
+					t.Fatalf("header is %+v, expected %+v", actual, expected)
+				}
+			}
+			require.NoError(t, <-commitErrs)
+		}
+	})
+}
