@@ -20,6 +20,8 @@ const maxCheckedRowsPerSecond, maxLookedUpRowsPerSecond = 5000, 500
 // balanceScrubPause precedes the first scrub of the balances, and each continuation. balancePagePause limits it to about 2,000 a second.
 const balanceScrubPause, balancePagePause = time.Minute, 4 * time.Second
 
+const maxBalanceScrubJitter = 4 * time.Minute
+
 // The scrub of the IDs starts after idScrubPause, and looks up idScrubRows a second, at two disk reads each.
 const (
 	idScrubPause = 30 * time.Minute
@@ -122,7 +124,8 @@ func (c *stateChecker) checkStoredCounter(certified statetable.Row) error {
 // runBalanceScrub compares every stored balance and row of the state table with a certified state, so it also covers those that no
 // block uses.
 func (c *stateChecker) runBalanceScrub() {
-	for pause := balanceScrubPause; c.lifecycle.sleep(pause); pause = scrubInterval {
+	// Validators that start together would otherwise read their change logs in the same round.
+	for pause := balanceScrubPause + rand.N(maxBalanceScrubJitter); c.lifecycle.sleep(pause); pause = scrubInterval {
 		// After an error, which is that of a state that was replaced, it continues in the next one.
 		for next := protocol.AccountID(0); c.checkStoredBalances(&next, balancePagePause) != nil && c.lifecycle.sleep(balanceScrubPause); {
 		}
