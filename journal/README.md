@@ -53,6 +53,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Where the lab shapes packets](decisions/lab-shaper.md) | Current |
 | [The lab measures where the time goes, and survives a lost host](decisions/lab-time-breakdown.md) | Current |
 | [Votes get the links while a block is overdue](decisions/late-rounds.md) | Current |
+| [The CPU time after a batch is decoded](decisions/ledger-cpu.md) | Current |
 | [Layout of the store](decisions/ledger-storage.md) | **Partly superseded** by [state-table](decisions/state-table.md), [state-beyond-the-cache](decisions/state-beyond-the-cache.md) |
 | [The ledger's cost at 200,000 transfers a block](decisions/ledger-throughput.md) | Current |
 | [Ledger time under wrong clocks](decisions/ledger-time.md) | **Partly superseded** by [confirmed-clock](decisions/confirmed-clock.md) |

@@ -59,7 +59,7 @@ The link alone needs 28 s. What stands in the way is that the phases run in sequ
 Importing balances beside the keys, and partitioning them by hash instead of merging, would save up to 40 s. Neither is built, and the old build's join was not run at this size.
 
 After that run, each of the two slow phases got a second goroutine. In one pair of `BenchmarkBalanceImport`, writing fell from 140 to 83 ns for each balance, and merging from 144 to 76.
-That would be about 22 s of the 99, but the join was not repeated.
+That would be about 22 s of the 99, but the join was not repeated then. [ledger-cpu.md](ledger-cpu.md) has later runs.
 
 ## A long run: not shown to be flat
 
