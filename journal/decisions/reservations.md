@@ -47,6 +47,9 @@ A throwaway program drove a development network of four validators, with 250 ms 
 | Reserved and posted, three runs | 2.3 to 2.5 s | 0.61 to 1.21 s |
 | Both firms follow the pending feed; 90% posted, 5% voided, 5% timed out; one run | 3.4 s | 0.94 s, for the answered ones |
 
+At c9ecb3b9, with `GOMAXPROCS=1` and 100 blocks, a plain payment took 4.2 to 4.3 µs (four runs), and a reserved and posted one 20.7 and 21.8 µs, which is **5 times** as much. Of that profile, the checkpoint's compaction is 12%,
+turning the changes into sorted rows 9%, and the flush 6%, so no local change reaches 2.5 times: it needs fewer rows for each reservation. With 100,000 queued payments, a plain one took 4.9 µs (two runs), or 15% more.
+
 ## Wrong guesses
 
 - **Keeping 32,768 entries of a block for releases** left too few for 2 s of 250,000 transfers/s, as an existing test showed. It is 16,384.
