@@ -157,7 +157,7 @@ func requirePrivateSecrets(firm *shell) {
 	}
 }
 
-func TestLaunchWithAbsentAndCheatingFirm(t *testing.T) {
+func TestLaunchWithAbsentAndFaultyFirm(t *testing.T) {
 	t.Parallel()
 	runLaunch(t, []uint64{24, 21, 18, 15, 12, 10}, 4, 5, fastTiming)
 }
@@ -174,13 +174,13 @@ func TestLaunchOfSixtyFirms(t *testing.T) {
 }
 
 // runLaunch launches a network with one validator for each firm. absent takes no part in the key
-// generation, and cheater deals an invalid share.
-func runLaunch(t *testing.T, stakes []uint64, absent, cheater protocol.FirmID, timing string) {
+// generation, and faultyFirm deals an invalid share.
+func runLaunch(t *testing.T, stakes []uint64, absent, faultyFirm protocol.FirmID, timing string) {
 	c := &consortium{shell: newShell(t)}
 	c.checkLogsAtEnd()
 	var honest []*shell
 	for index := range protocol.FirmID(len(stakes)) {
-		if c.firms = append(c.firms, newShell(t)); index != absent && index != cheater {
+		if c.firms = append(c.firms, newShell(t)); index != absent && index != faultyFirm {
 			honest = append(honest, c.firms[index])
 		}
 	}
@@ -203,7 +203,7 @@ func runLaunch(t *testing.T, stakes []uint64, absent, cheater protocol.FirmID, t
 		t.Fatalf("expected one member list, got:\n%s", outputs)
 	}
 
-	publishBadDeal(c.firms[cheater])
+	publishBadDeal(c.firms[faultyFirm])
 	c.runStep(honest, "deal")
 	honest[0].requireFailure("more than two thirds", "genesis finalize --members members.json --firm-dir keys --exchange exchange --out genesis.json")
 	c.runStep(honest, "review")
@@ -221,7 +221,7 @@ func runLaunch(t *testing.T, stakes []uint64, absent, cheater protocol.FirmID, t
 				faults = append(faults, fmt.Sprint(finding.Firm, " ", finding.Fault))
 			}
 		}
-		expected := []string{fmt.Sprint(absent, " ", dkg.FaultNoDeal), fmt.Sprint(cheater, " ", dkg.FaultUnansweredComplaint)}
+		expected := []string{fmt.Sprint(absent, " ", dkg.FaultNoDeal), fmt.Sprint(faultyFirm, " ", dkg.FaultUnansweredComplaint)}
 		if report.Result.Hash != status.Result.Hash || len(report.Result.Dealers) != len(honest) || !slices.Equal(faults, expected) {
 			t.Fatalf("report is %+v, expected hash %s and faults %v", report, status.Result.Hash, expected)
 		}
@@ -237,7 +237,7 @@ func runLaunch(t *testing.T, stakes []uint64, absent, cheater protocol.FirmID, t
 	}
 	var configPaths []string
 	for index, firm := range c.firms {
-		if apiAddress := ports.Addresses[len(stakes)+index]; index != int(cheater) {
+		if apiAddress := ports.Addresses[len(stakes)+index]; index != int(faultyFirm) {
 			configPaths = append(configPaths, firm.writeNodeConfig("node", "genesis.json", "keys/validators/0", ports.Addresses[index], apiAddress))
 			n.urls = append(n.urls, "http://"+apiAddress)
 			firm.run("node init --config node.config.json --launch-date %s", time.Now().Format(time.DateOnly))

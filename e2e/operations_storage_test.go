@@ -88,7 +88,7 @@ func TestFullDiskStopsValidatorWithCause(t *testing.T) {
 	outcome := n.sendTransfer(0, 1)
 	n.requirePositions(outcome)
 
-	if err := os.WriteFile(disk+"/filler", make([]byte, 4<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+	if err := os.WriteFile(disk+"/padding", make([]byte, 4<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("filling the disk gave %v, expected ENOSPC", err)
 	}
 	waitForExit(t, process.PID())
@@ -96,7 +96,7 @@ func TestFullDiskStopsValidatorWithCause(t *testing.T) {
 	if line := process.ReadLogTail(1); process.GetState().ExitCode() != 1 || !strings.Contains(line, "no space left on device") || !strings.Contains(line, disk) {
 		t.Fatalf("%s with %q, expected status 1 with the path and the cause", process.GetState(), line)
 	}
-	require.NoError(t, os.Remove(disk+"/filler"))
+	require.NoError(t, os.Remove(disk+"/padding"))
 	n.restartValidator(3)
 	n.requirePositions(outcome, n.sendTransfer(1, 0))
 }

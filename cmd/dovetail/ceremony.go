@@ -87,7 +87,7 @@ func newCeremonyCommands(kind ceremonyKind) []*cobra.Command {
 	finalize.Flags().StringVar(&finalizeStep.OutputFile, "out", "", kind.outputName+" `file` to create")
 	finalize.Example += " --out result.json"
 	cli.RequireFlags(finalize, "out")
-	status, statusStep := newStep("status", "Name absent and cheating firms, and show who confirmed the "+kind.outputName+" hash",
+	status, statusStep := newStep("status", "Name absent and faulty firms, and show who confirmed the "+kind.outputName+" hash",
 		"The exit status is 0 only when firms with more than two thirds of stake have confirmed, enough firms have\nvalid shares to sign seeds whichever firms are faulty, and no other result can become final.", false, (*ceremony.Step).RunStatus)
 	for command, step := range map[*cobra.Command]*ceremonyStep{finalize: finalizeStep, status: statusStep} {
 		command.Flags().UintSliceVar(&step.AbsentFirms, "absent", nil, "`IDs` of firms that stopped taking part; with the faulty ones, they must hold under a third of stake")
@@ -118,8 +118,8 @@ func (s *ceremonyStep) printReport(command *cobra.Command, report *ceremony.Repo
 			fmt.Fprintf(output, "The beacon key combines the deals of %d of %d firms; its threshold is %d of %d shares\n",
 				len(result.Dealers), len(s.Ceremony.Participants), result.Threshold, result.ShareCount)
 			fmt.Fprintf(output, "Confirmed by %d of %d firms, with %s of stake\n", len(result.Confirmers), len(s.Ceremony.Participants), formatStakeShare(result.ConfirmedStake, result.TotalStake))
-			if len(result.Dissenters) > 0 {
-				fmt.Fprintf(output, "Firms %v confirmed another result, so their exchange directories differ from this one\n", result.Dissenters)
+			if len(result.DisagreeingFirms) > 0 {
+				fmt.Fprintf(output, "Firms %v confirmed another result, so their exchange directories differ from this one\n", result.DisagreeingFirms)
 			}
 			if len(result.Unverified) > 0 {
 				fmt.Fprintf(output, "Firms %v have not shown that they hold valid shares\n", result.Unverified)

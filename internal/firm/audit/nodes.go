@@ -57,7 +57,7 @@ func (a *Auditor) VerifyNodes(ctx context.Context, nodes []*Node) error {
 				node.readDifferingBlocks(ctx, from, highest.page)
 			}
 		}
-		agreedCount, dissenter := findDisagreement(highest, nodes)
+		agreedCount, disagreeingNode := findDisagreement(highest, nodes)
 		records, err := a.buildRecords(ctx, highest, highest.page[:agreedCount])
 		if err != nil {
 			return err
@@ -65,8 +65,8 @@ func (a *Auditor) VerifyNodes(ctx context.Context, nodes []*Node) error {
 		if err := a.appendRecords(highest.URL, records, targetHeight); err != nil {
 			return err
 		}
-		if dissenter != nil {
-			return a.explainDisagreement(ctx, agreedCount, highest, dissenter)
+		if disagreeingNode != nil {
+			return a.explainDisagreement(ctx, agreedCount, highest, disagreeingNode)
 		}
 		for _, node := range nodesWithHead {
 			if len(node.page) > 0 && node.Height <= to {

@@ -52,16 +52,16 @@ type Report struct {
 
 // Result describes the beacon key that a transcript gives, and who confirmed it.
 type Result struct {
-	Hash           protocol.Hash     `json:"hash"`
-	Threshold      int               `json:"threshold"`
-	ShareCount     int               `json:"share_count"`
-	Dealers        []protocol.FirmID `json:"dealers"`
-	Confirmers     []protocol.FirmID `json:"confirmed_by"`
-	Dissenters     []protocol.FirmID `json:"confirmed_another_result"`
-	Unverified     []protocol.FirmID `json:"unverified_firms"`
-	ConfirmedStake uint64            `json:"confirmed_stake"`
-	TotalStake     uint64            `json:"total_stake"`
-	IsFinal        bool              `json:"final"`
+	Hash             protocol.Hash     `json:"hash"`
+	Threshold        int               `json:"threshold"`
+	ShareCount       int               `json:"share_count"`
+	Dealers          []protocol.FirmID `json:"dealers"`
+	Confirmers       []protocol.FirmID `json:"confirmed_by"`
+	DisagreeingFirms []protocol.FirmID `json:"confirmed_another_result"`
+	Unverified       []protocol.FirmID `json:"unverified_firms"`
+	ConfirmedStake   uint64            `json:"confirmed_stake"`
+	TotalStake       uint64            `json:"total_stake"`
+	IsFinal          bool              `json:"final"`
 }
 
 // LoadFirm reads the secrets that every step but RunStatus needs.
@@ -176,7 +176,7 @@ func (s *Step) evaluateTranscript(transcript *dkg.Transcript) (result *dkg.Resul
 	}
 	report.Result = &Result{
 		Threshold: result.Beacon.Threshold(), ShareCount: len(result.Beacon.ShareFirms), Dealers: result.Dealers,
-		Confirmers: result.Confirmers, Dissenters: result.Dissenters, Unverified: result.Unverified,
+		Confirmers: result.Confirmers, DisagreeingFirms: result.DisagreeingFirms, Unverified: result.Unverified,
 		ConfirmedStake: result.ConfirmedStake, TotalStake: s.Ceremony.TotalStake, IsFinal: result.IsFinal,
 	}
 	content, report.Result.Hash, err = s.BuildOutput(result.Beacon)

@@ -182,13 +182,13 @@ func TestRejectedPaymentSharesItsReferencesToo(t *testing.T) {
 
 func TestReturnThatMisstatesItsOriginalHasAnError(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		payer, liar := f.newConnector(0), f.newConnector(1)
+		payer, faultyPayee := f.newConnector(0), f.newConnector(1)
 		payer.sendForPosition(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
 		document, original := []byte(buildReturn("R1", formatOriginal(9, 1), "1")), protocol.TransferKey{ID: payer.ids.DeriveTransferID(formatUETR(1))}
-		id := liar.ids.DeriveMessageID(require.Value(iso20022.Parse(document)).Transactions[0].References)
-		transfer := protocol.NewReturn(id, require.Value(liar.ledger.GetTransfer(f.Context(), original)).Transfer, 100, nil)
-		reference := require.Value(liar.keyring.SealReference(f.Context(), transfer, require.Value(customerdata.EncodeMessage(document))))
-		require.Value(liar.ledger.SendReturn(f.Context(), client.Return{ID: id, Original: original, Amount: 100, Reference: reference}))
+		id := faultyPayee.ids.DeriveMessageID(require.Value(iso20022.Parse(document)).Transactions[0].References)
+		transfer := protocol.NewReturn(id, require.Value(faultyPayee.ledger.GetTransfer(f.Context(), original)).Transfer, 100, nil)
+		reference := require.Value(faultyPayee.keyring.SealReference(f.Context(), transfer, require.Value(customerdata.EncodeMessage(document))))
+		require.Value(faultyPayee.ledger.SendReturn(f.Context(), client.Return{ID: id, Original: original, Amount: 100, Reference: reference}))
 		if incoming := payer.listIncomingPayments()[0]; !strings.Contains(incoming.DetailsError, "another EndToEndId") {
 			f.Errorf("the payer has %+v, expected an error that names the element", incoming)
 		}

@@ -5,7 +5,7 @@
 //
 //  1. Deal: commitments, a proof of knowledge of the secret, and encrypted shares for each firm.
 //  2. Review: each firm accepts or complains about each deal that it has.
-//  3. Answer: an accused dealer opens the disputed ciphertext, which shows everyone who lied.
+//  3. Answer: an accused dealer opens the disputed ciphertext, which shows everyone which firm is faulty.
 //  4. Confirm: each firm names the result that it computed, and from which it has valid shares. Unless every dealer
 //     names the same one, the firms repeat this step to commit to a result.
 //

@@ -235,8 +235,8 @@ func TestLateMessagesDoNotChangeConfirmedResult(t *testing.T) {
 		if isSame := slices.Equal(first.Beacon.Commitments, second.Beacon.Commitments); isSame != expectedFinal || second.IsFinal != expectedFinal {
 			t.Errorf("%d confirmations: same key %t, final %t, expected %t", confirmerCount, isSame, second.IsFinal, expectedFinal)
 		}
-		if !expectedFinal && len(second.Dissenters) != confirmerCount {
-			t.Errorf("dissenters are %v, expected the %d firms that confirmed the first result", second.Dissenters, confirmerCount)
+		if !expectedFinal && len(second.DisagreeingFirms) != confirmerCount {
+			t.Errorf("the disagreeing firms are %v, expected the %d firms that confirmed the first result", second.DisagreeingFirms, confirmerCount)
 		}
 	}
 }

@@ -10,27 +10,27 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// listCheaters returns the firms whose own signed messages prove a fault. Delayed files can cause the other faults.
+// listProvablyFaultyFirms returns the firms whose own signed messages prove a fault. Delayed files can cause the other faults.
 // Unlike a Finding, which names one fault of a firm's only deal, no later message takes a firm off this list.
-func (t *Transcript) listCheaters() (cheaters []protocol.FirmID) {
+func (t *Transcript) listProvablyFaultyFirms() (provablyFaulty []protocol.FirmID) {
 	for index, participant := range t.Ceremony.Participants {
 		if _, finding := t.getOnlyDeal(index); finding != nil && finding.Fault != FaultNoDeal {
-			cheaters = append(cheaters, participant.Firm)
+			provablyFaulty = append(provablyFaulty, participant.Firm)
 		}
 		for hash, message := range t.messages[index] {
 			if message.Deal == nil {
 				continue
 			}
 			if deal, err := t.parseDeal(hash, message); err == nil {
-				cheaters = append(cheaters, t.listLiars(index, deal)...)
+				provablyFaulty = append(provablyFaulty, t.listFaultyDisputeParties(index, deal)...)
 			}
 		}
 	}
-	return cheaters
+	return provablyFaulty
 }
 
-// listLiars returns the accuser or the dealer for each answer of the participant at index to a complaint about deal.
-func (t *Transcript) listLiars(index int, deal *sharing) (liars []protocol.FirmID) {
+// listFaultyDisputeParties returns the accuser or the dealer for each answer of the participant at index to a complaint about deal.
+func (t *Transcript) listFaultyDisputeParties(index int, deal *sharing) (faultyParties []protocol.FirmID) {
 	_, accusers := t.tallyReviews(deal.hash)
 	for _, message := range t.messages[index] {
 		if message.Answer == nil {
@@ -41,13 +41,13 @@ func (t *Transcript) listLiars(index int, deal *sharing) (liars []protocol.FirmI
 			switch {
 			case offset < 0:
 			case t.Ceremony.isValidOpening(deal, &message.Answer.Openings[offset]):
-				liars = append(liars, accuser)
+				faultyParties = append(faultyParties, accuser)
 			default:
-				liars = append(liars, deal.dealer)
+				faultyParties = append(faultyParties, deal.dealer)
 			}
 		}
 	}
-	return liars
+	return faultyParties
 }
 
 // hasConfirmed reports whether the participant at index has confirmed deals at one of stages.
@@ -97,11 +97,11 @@ func (t *Transcript) isAbsent(index int, deals []*sharing) bool {
 }
 
 // assessShareHolders reports whether the firms that have verified their shares of deals keep the threshold
-// without any set of them that could be faulty. Absent firms and proven cheaters use up part of the third of
+// without any set of them that could be faulty. Absent firms and provably faulty ones use up part of the third of
 // stake that may be faulty. Confirmations alone are not enough: half of their stake may be faulty, and the
 // threshold is half of all shares.
 func (t *Transcript) assessShareHolders(deals []*sharing) (unverified []protocol.FirmID, isUsable bool) {
-	hashes, cheaters := listHashes(deals), t.listCheaters()
+	hashes, provablyFaulty := listHashes(deals), t.listProvablyFaultyFirms()
 	unverified = []protocol.FirmID{}
 	var holderStakes []uint64
 	var holderShareCounts []int
@@ -109,7 +109,7 @@ func (t *Transcript) assessShareHolders(deals []*sharing) (unverified []protocol
 	spareShareCount := -t.Ceremony.Allocation.Threshold
 	for index, participant := range t.Ceremony.Participants {
 		switch {
-		case slices.Contains(cheaters, participant.Firm) || t.isAbsent(index, deals):
+		case slices.Contains(provablyFaulty, participant.Firm) || t.isAbsent(index, deals):
 			faultyStake += participant.Stake
 		case t.hasVerifiedShares(index, hashes):
 			shareCount := len(t.Ceremony.ListShareIndexes(participant.Firm))

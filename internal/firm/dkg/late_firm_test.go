@@ -6,11 +6,11 @@ import (
 )
 
 func TestLateFirmsDoNotChangeAFinalResult(t *testing.T) {
-	const cheater = 7
+	const faultyFirm = 7
 	c, lateFirms := newTestCeremonyWithStakes(t, 1, slices.Repeat([]uint64{10}, 10)), []int{8, 9}
 	present := c.listFirms(lateFirms...)
-	c.runDeals(c.listFirms(cheater, 8, 9)...)
-	c.publishAlteredDeal(cheater, func(deal *Deal) {
+	c.runDeals(c.listFirms(faultyFirm, 8, 9)...)
+	c.publishAlteredDeal(faultyFirm, func(deal *Deal) {
 		for _, victim := range lateFirms {
 			deal.Ciphertexts[victim][40] ^= 1
 		}

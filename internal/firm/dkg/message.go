@@ -46,7 +46,7 @@ func (r *Review) code(c *codec.Coder) {
 }
 
 // Opening lets anyone recompute the ciphertext that a dealer sent to Accuser. It reveals only shares
-// that a faulty firm knew already: either the dealer or the accuser lied.
+// that a faulty firm knew already: either the dealer or the accuser is faulty.
 type Opening struct {
 	Accuser    protocol.FirmID `json:"accuser"`
 	Randomness protocol.Hash   `json:"randomness"`

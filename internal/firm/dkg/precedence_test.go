@@ -102,7 +102,7 @@ func TestAbsentFirmsReleaseFirstConfirmationsOnlyAtAThirdOfStake(t *testing.T) {
 	c.AbsentFirms = []protocol.FirmID{0}
 	c.requireResult("--absent 0", earlyResult, false)
 	if _, err := c.parties[1].SelectStage(c.Transcript, lateResult); err == nil {
-		t.Error("firm 1 leaves its first result, although absent firms and dissenting dealers hold 30% of stake")
+		t.Error("firm 1 leaves its first result, although absent firms and disagreeing dealers hold 30% of stake")
 	}
 	c.AbsentFirms = []protocol.FirmID{0, 1}
 	c.requireResult("--absent 0,1", lateResult, false)

@@ -8,9 +8,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// listFaultyFirms returns the firms that are declared absent or proven to cheat.
+// listFaultyFirms returns the firms that are declared absent or provably faulty.
 func (t *Transcript) listFaultyFirms() []protocol.FirmID {
-	return append(t.listCheaters(), t.AbsentFirms...)
+	return append(t.listProvablyFaultyFirms(), t.AbsentFirms...)
 }
 
 // isDecided reports whether no transcript can decide other deals, while faulty firms hold under a third of stake. That needs a
@@ -28,21 +28,21 @@ func (t *Transcript) isDecided(deals []*sharing) bool {
 // first confirmation is faulty, so a third of stake in such dealers and known faulty firms is a proof. So is a quorum of any firms with another.
 func (t *Transcript) checkAbandoned(deals []protocol.Hash) error {
 	faulty := t.listFaultyFirms()
-	var dissentingStake, excludingStake uint64
+	var disagreeingStake, excludingStake uint64
 	var undecided []protocol.FirmID
 	for index, participant := range t.Ceremony.Participants {
 		isDealer := slices.ContainsFunc(deals, func(deal protocol.Hash) bool { return t.messages[index][deal] != nil })
-		isDissenter := t.hasConfirmedOther(index, deals, StageFirst)
-		if isDissenter {
-			dissentingStake += participant.Stake
+		isDisagreeing := t.hasConfirmedOther(index, deals, StageFirst)
+		if isDisagreeing {
+			disagreeingStake += participant.Stake
 		}
-		if isDealer && isDissenter || slices.Contains(faulty, participant.Firm) {
+		if isDealer && isDisagreeing || slices.Contains(faulty, participant.Firm) {
 			excludingStake += participant.Stake
-		} else if !isDissenter && !t.hasConfirmed(index, deals, StageFirst) {
+		} else if !isDisagreeing && !t.hasConfirmed(index, deals, StageFirst) {
 			undecided = append(undecided, participant.Firm)
 		}
 	}
-	if 3*excludingStake >= t.Ceremony.TotalStake || protocol.IsStakeQuorum(dissentingStake, t.Ceremony.TotalStake) {
+	if 3*excludingStake >= t.Ceremony.TotalStake || protocol.IsStakeQuorum(disagreeingStake, t.Ceremony.TotalStake) {
 		return nil
 	}
 	if undecided == nil {

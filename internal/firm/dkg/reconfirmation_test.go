@@ -47,7 +47,7 @@ func startLateDeal(t *testing.T, firmCount int) (late, early *testCeremony) {
 	return late, early
 }
 
-// signEveryStage makes firm confirm result at every stage, as a cheater can.
+// signEveryStage makes firm confirm result at every stage, as a faulty firm can.
 func (c *testCeremony) signEveryStage(firm int, result *Result) {
 	for _, stage := range allStages {
 		c.publish(c.parties[firm].BuildConfirmation(result, stage))
@@ -92,7 +92,7 @@ func TestEverySplitEndsWithAFinalResult(t *testing.T) {
 }
 
 // Firm 0 confirms both results, and shows each directory one of them.
-func TestCheaterWithTwoConfirmationsLeavesOneFinalResult(t *testing.T) {
+func TestFaultyFirmWithTwoConfirmationsLeavesOneFinalResult(t *testing.T) {
 	c, early := startLateDeal(t, 10)
 	early.runConfirmations(1, 2, 3, 4, 5, 6)
 	c.runConfirmations(0, 7, 8, 9)

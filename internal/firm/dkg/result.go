@@ -24,7 +24,7 @@ const (
 	FaultNoReview            Fault = "no_review"
 )
 
-// Finding names a firm that was absent from a step or cheated in it.
+// Finding names a firm that was absent from a step or faulty in it.
 type Finding struct {
 	Firm   protocol.FirmID `json:"firm"`
 	Name   string          `json:"name"`
@@ -42,11 +42,11 @@ type Result struct {
 	Beacon protocol.BeaconKey
 	// Dealers are the firms whose deals make up the key.
 	Dealers []protocol.FirmID
-	// Confirmers are the firms that confirmed this result, and Dissenters those that confirmed only others.
-	Confirmers, Dissenters []protocol.FirmID
-	ConfirmedStake         uint64
+	// Confirmers are the firms that confirmed this result, and DisagreeingFirms those that confirmed only others.
+	Confirmers, DisagreeingFirms []protocol.FirmID
+	ConfirmedStake               uint64
 	// Unverified are the firms that have neither accepted every deal nor confirmed, and are not known to
-	// be absent or cheating. They may lack valid shares.
+	// be absent or faulty. They may lack valid shares.
 	Unverified []protocol.FirmID
 	// IsPrepared is set once more than two thirds of stake has confirmed, and the key stays usable without
 	// the Unverified firms, whichever firms are faulty.
@@ -125,7 +125,7 @@ func (t *Transcript) checkReviews(index int, deal *sharing, findings *[]Finding)
 
 func (t *Transcript) combineDeals(deals []*sharing) (_ *Result, err error) {
 	ceremony := t.Ceremony
-	result := &Result{deals: deals, Confirmers: []protocol.FirmID{}, Dissenters: []protocol.FirmID{}}
+	result := &Result{deals: deals, Confirmers: []protocol.FirmID{}, DisagreeingFirms: []protocol.FirmID{}}
 	stakes := make(map[protocol.FirmID]uint64)
 	hashes := listHashes(deals)
 	var dealtStake uint64
@@ -142,7 +142,7 @@ func (t *Transcript) combineDeals(deals []*sharing) (_ *Result, err error) {
 			result.Confirmers = append(result.Confirmers, participant.Firm)
 			result.ConfirmedStake += participant.Stake
 		} else if t.hasConfirmedOther(index, hashes, allStages...) {
-			result.Dissenters = append(result.Dissenters, participant.Firm)
+			result.DisagreeingFirms = append(result.DisagreeingFirms, participant.Firm)
 		}
 	}
 	if !protocol.IsStakeQuorum(dealtStake, ceremony.TotalStake) {

@@ -155,7 +155,7 @@ func TestUnconfirmedClockTakesTheTimeOnWhichAThirdOfStakeAgrees(t *testing.T) {
 
 func TestDeclaredClockFarAheadOfTheHeadWaitsForAnEarlierTime(t *testing.T) {
 	const lag protocol.Time = 3_600_000
-	for _, hasDissent := range []bool{false, true} {
+	for _, hasDisagreement := range []bool{false, true} {
 		f := newFixture(t, 9)
 		f.config.Head.Header.Timestamp, f.config.IsClockDeclared = initialWall-haltMillis, true
 		f.start()
@@ -165,10 +165,10 @@ func TestDeclaredClockFarAheadOfTheHeadWaitsForAnEarlierTime(t *testing.T) {
 		f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
 		f.wait(4 * time.Second)
 		expectSent[*consensus.PrepareVote](f, false, "while a ninth of stake has reported no time")
-		if hasDissent {
+		if hasDisagreement {
 			f.receive(8, &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: f.readClocks().Wall - lag})
 		}
 		f.wait(2 * time.Second)
-		expectSent[*consensus.PrepareVote](f, !hasDissent, "after the start check")
+		expectSent[*consensus.PrepareVote](f, !hasDisagreement, "after the start check")
 	}
 }

@@ -61,7 +61,7 @@ func (c *Core) advanceSelection(r *round) {
 	if r.hasCurrentLock() {
 		return
 	}
-	maySign := c.mayVote(r) && !r.period.isMuted
+	maySign := c.mayVote(r) && !r.period.isVotingSuppressed
 	quorum := c.findQuorum(r)
 	if quorum == nil {
 		for _, early := range r.period.quorums {

@@ -36,8 +36,8 @@ type period struct {
 	// justification is the quorum for the previous period with the lowest reported lock rank. It is nil in
 	// period 0, and in a period that was entered on its own PrepareQuorum.
 	justification *TimeoutQuorum
-	// isMuted forbids priorities and committee votes, because some may have been signed already.
-	isMuted bool
+	// isVotingSuppressed forbids priorities and committee votes, because some may have been signed already.
+	isVotingSuppressed bool
 
 	periodTimer
 
@@ -133,9 +133,9 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 		c.overlap.lastPipelinedRound = max(c.overlap.lastPipelinedRound, r.number)
 	}
 	r.period = &period{
-		RoundPeriod: RoundPeriod{Round: r.number},
-		isMuted:     c.overlap.startedRounds[parentHash] > 0,
-		periodTimer: newPeriodTimer(c.clock.computeRoundStart(parent.Header.NextRoundTime, c.parameters.GetRoundInterval(&parent.Header)), 0, r.epoch.rules),
+		RoundPeriod:        RoundPeriod{Round: r.number},
+		isVotingSuppressed: c.overlap.startedRounds[parentHash] > 0,
+		periodTimer:        newPeriodTimer(c.clock.computeRoundStart(parent.Header.NextRoundTime, c.parameters.GetRoundInterval(&parent.Header)), 0, r.epoch.rules),
 	}
 	c.buffer.needsReplay = true
 	return r

@@ -40,7 +40,7 @@ func (n *replica) getStallTime() time.Duration {
 
 func (n *replica) isStalled() bool { return n.getBlockAge() > n.getStallTime() }
 
-// probeSilentPeers makes the diagnosis of a stall exact. Otherwise the transport's own surveys suffice.
+// probeSilentPeers makes the diagnosis of a stall exact. Otherwise the transport's own reachability samples suffice.
 func (n *node) probeSilentPeers(isNewStall bool) {
 	silence := monitorInterval
 	if !isNewStall {
@@ -56,7 +56,7 @@ func (n *node) runMonitor(ctx context.Context) error {
 	var unreachableStake, reachableStake, totalStake uint64
 	resourceLogTimes := make(map[[2]string]time.Time)
 	lastProbeTime, wasStalled, hasQuorum := time.Now(), false, true
-	var unheard unheardDetector
+	var detector outboundIsolationDetector
 	defer n.transport.AcceptUnlistedPeers(false)
 	for sleep(ctx, stallCheckInterval) {
 		isStalled := n.isStalled()
@@ -94,7 +94,7 @@ func (n *node) runMonitor(ctx context.Context) error {
 			n.timeline.RecordLostQuorum(float64(reachableStake) / float64(totalStake))
 		}
 		headAge := n.getConsortiumTime().Sub(time.UnixMilli(int64(n.ledger.Head().Header.Timestamp)))
-		n.isUnheard.Store(unheard.update(time.Now(), headAge, hasQuorum, isStalled))
+		n.isOutboundIsolated.Store(detector.updateVerdict(time.Now(), headAge, hasQuorum, isStalled))
 		if isStalled && time.Since(lastLogTime) > stallLogInterval {
 			lastLogTime = time.Now()
 			n.logger.Warn("ledger is not advancing", "block_age", n.getBlockAge().Round(time.Millisecond).String(), "causes", n.Diagnose().Causes)

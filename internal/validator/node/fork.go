@@ -77,18 +77,18 @@ func (n *replica) hasOtherHistory(parent context.Context) bool {
 		return false
 	}
 	var requests sync.WaitGroup
-	var dissentMargin atomic.Int32
+	var disagreementMargin atomic.Int32
 	for _, peer := range n.role.drawReachablePeers(forkWitnessCount) {
 		requests.Go(func() {
 			if other, err := n.downloader.FetchPeerBlock(ctx, peer, local.Header.Height); err == nil && other.Header == local.Header {
-				dissentMargin.Add(-1)
+				disagreementMargin.Add(-1)
 			} else if err == nil {
-				dissentMargin.Add(1)
+				disagreementMargin.Add(1)
 			}
 		})
 	}
 	requests.Wait()
-	return dissentMargin.Load() > 0
+	return disagreementMargin.Load() > 0
 }
 
 func (n *replica) recordFork(fork *forkReport) {

@@ -14,10 +14,10 @@ import (
 const maxCurrentLagBlocks, maxCurrentLagTime = 5, 10 * time.Second
 
 var (
-	errForked        = errors.New("a peer has certified another history")
-	errNotRegistered = errors.New("none of its keys is in the registry any more, so its peers send it no blocks")
-	errUnheard       = errors.New("validators with a third of stake or more do not answer its probes")
-	errCutOff        = errors.New("it receives no blocks, and cannot reach validators with over two thirds of stake, which may be certifying some")
+	errForked           = errors.New("a peer has certified another history")
+	errNotRegistered    = errors.New("none of its keys is in the registry any more, so its peers send it no blocks")
+	errOutboundIsolated = errors.New("validators with a third of stake or more do not answer its probes")
+	errCutOff           = errors.New("it receives no blocks, and cannot reach validators with over two thirds of stake, which may be certifying some")
 )
 
 // getConsortiumTime returns the local time, with the corrections of consensus.
@@ -76,8 +76,8 @@ func (n *replica) getRoundInterval() time.Duration {
 func (n *node) CheckDelivery() error {
 	err := cmp.Or(n.GetFreshness().Err, n.pool.CheckDelivery())
 	// The data plane misses this case while a batcher that shares the fault takes the forwards, so that no batch is sent.
-	if err == nil && (n.isCutOff.Load() || n.isUnheard.Load()) {
-		return errUnheard
+	if err == nil && (n.isCutOff.Load() || n.isOutboundIsolated.Load()) {
+		return errOutboundIsolated
 	}
 	return err
 }

@@ -52,9 +52,9 @@ func TestOnlyAValidatorWithRecentBlocksPassesForCurrent(t *testing.T) {
 	})
 }
 
-func TestUnheardValidatorsAreNotReady(t *testing.T) {
+func TestOutboundIsolatedValidatorsAreNotReady(t *testing.T) {
 	t.Parallel()
-	const firstUnheard = 5
+	const firstIsolated = 5
 	nodetest.Run(t, 7, nil, func(t *testing.T, c *nodetest.Cluster) {
 		expectCode := func(id protocol.ValidatorID, expected client.Code) {
 			t.Helper()
@@ -62,11 +62,11 @@ func TestUnheardValidatorsAreNotReady(t *testing.T) {
 				t.Errorf("validator %d answers /readyz with %v, expected the code %q", id, err, expected)
 			}
 		}
-		c.Links.SetFilter(func(from, to int, _ []byte) bool { return from < firstUnheard || to >= firstUnheard })
+		c.Links.SetFilter(func(from, to int, _ []byte) bool { return from < firstIsolated || to >= firstIsolated })
 		time.Sleep(18 * time.Second)
 		expectCode(0, "")
-		expectCode(firstUnheard, client.CodeUnavailable)
-		expectCode(firstUnheard+1, client.CodeUnavailable)
+		expectCode(firstIsolated, client.CodeUnavailable)
+		expectCode(firstIsolated+1, client.CodeUnavailable)
 
 		c.Isolate()
 		time.Sleep(5 * nodetest.RoundInterval)

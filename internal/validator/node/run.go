@@ -57,8 +57,8 @@ type node struct {
 	// isCutOff and clockOrigin, of consensus.Status, are the monitor's inputs to GetFreshness.
 	isCutOff    atomic.Bool
 	clockOrigin atomic.Int64
-	// isUnheard is the verdict of the monitor's unheardDetector.
-	isUnheard atomic.Bool
+	// isOutboundIsolated is the verdict of the monitor's outboundIsolationDetector.
+	isOutboundIsolated atomic.Bool
 	// hasRemoteSites reports that the transport has a site to which it sends one copy.
 	hasRemoteSites atomic.Bool
 }

@@ -15,9 +15,9 @@ const (
 	lengthMask       = fragmentFlag - 1
 
 	// The packet flags are in the first byte of a packet's first frame. fullSizeFlag reports that a datagram
-	// of MaxDatagram bytes arrived, and unheardFlag that no packet has arrived since a probe failed.
-	fullSizeFlag = 1 << 5
-	unheardFlag  = 1 << 4
+	// of MaxDatagram bytes arrived, and pingRequestFlag that no packet has arrived since a probe failed.
+	fullSizeFlag    = 1 << 5
+	pingRequestFlag = 1 << 4
 	// paddingByte ends the frames. No header starts with it, because a control frame is never a fragment.
 	paddingByte = 0xff
 

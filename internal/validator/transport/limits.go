@@ -49,7 +49,7 @@ var inboundLimits = [queueCount]rateLimit{
 	Consensus: {perSecond: 300, burst: 1000},
 	Data:      {perSecond: 20_000, burst: 10_000},
 	Fetch:     {perSecond: 20_000, burst: 10_000},
-	// The burst holds the pings of the peer's pulse, and the pongs of a simultaneous one of this validator.
+	// The burst holds the pings of the peer's probe burst, and the pongs of a simultaneous one of this validator.
 	Control: {perSecond: 200, burst: 200},
 }
 

@@ -14,11 +14,11 @@ const (
 	// peers together at most maxTotalPings.
 	minTrainPings, maxTrainPings, maxTotalPings = 2, 32, 140
 	jitterPerPing                               = 2 * time.Millisecond
-	// A sample with a pulse uses pulseJitterPerPing instead. The rate keeps the highest of all pulses' results, so
+	// A sample with a probe burst uses probeBurstJitterPerPing instead. The rate keeps the highest of all probe bursts' results, so
 	// their error must be well inside the share of the link that it leaves free.
-	pulseJitterPerPing = 500 * time.Microsecond
-	// fillerPingCount of a peer's filler packets are pings.
-	fillerPingCount = 12
+	probeBurstJitterPerPing = 500 * time.Microsecond
+	// paddingPingCount of a peer's padding packets are pings.
+	paddingPingCount = 12
 	// A sample ends after minSampleSilence plus a quarter of the jitter without a pong, or at sampleTimeout.
 	minSampleSilence = 10 * time.Millisecond
 	sampleTimeout    = 2 * time.Second
@@ -26,10 +26,10 @@ const (
 	clockDriftDivisor = 2000
 )
 
-// A sample has the train beforePulse, and may have afterPulse.
+// A sample has the train beforeProbeBurst, and may have afterProbeBurst.
 const (
-	beforePulse = iota
-	afterPulse
+	beforeProbeBurst = iota
+	afterProbeBurst
 )
 
 // pingTrain is a group of pings that leave together, when Pacer.sentBytes is sentBytes.
@@ -46,11 +46,11 @@ func (p pingTrain) computeRateSince(earlier pingTrain) float64 {
 }
 
 // The timestamps differ from each other, and from those of other pings that are sent at the same time.
-func (p pingTrain) getTimestamp() instant       { return p.sentAt - 4 }
-func (p pingTrain) getPaddedTimestamp() instant { return p.sentAt - 5 }
-func (p pingTrain) getLossTimestamp() instant   { return p.sentAt - 6 }
-func (p pingTrain) getFillerTimestamp() instant { return p.sentAt - 7 }
-func (p pingTrain) getCheckTimestamp() instant  { return p.sentAt - 8 }
+func (p pingTrain) getTimestamp() instant        { return p.sentAt - 4 }
+func (p pingTrain) getPaddedTimestamp() instant  { return p.sentAt - 5 }
+func (p pingTrain) getLossTimestamp() instant    { return p.sentAt - 6 }
+func (p pingTrain) getPaddingTimestamp() instant { return p.sentAt - 7 }
+func (p pingTrain) getCheckTimestamp() instant   { return p.sentAt - 8 }
 
 // trainDelays are the one-way delays of a train's pings to one peer. They include the offset between the clocks.
 // The highest usually stands for the train: unlike the lowest, it does not depend on whether jitter reorders packets.
@@ -69,10 +69,10 @@ type samplePeer struct {
 	base   time.Duration
 	baseAt instant
 	delays [2]trainDelays
-	// hasPaddedPong means that the padded ping of afterPulse arrived, so the pulse did not overflow a queue.
+	// hasPaddedPong means that the padded ping of afterProbeBurst arrived, so the probe burst did not overflow a queue.
 	hasPaddedPong bool
-	// missingFillerPongs counts the pings among the filler that have no answer.
-	missingFillerPongs int
+	// missingPaddingPongs counts the pings among the padding that have no answer.
+	missingPaddingPongs int
 	// hasCheckPong means that a later ping was answered, so the missing pongs are lost, and wait for no core on either side.
 	hasCheckPong bool
 }
@@ -153,14 +153,14 @@ func (c *RateControl) sendTrain(now instant) {
 	s := &c.sample
 	train := pingTrain{sentAt: now, sentBytes: c.pacer.sentBytes}
 	if len(s.trains) > 0 {
-		train.sentAt = max(now, s.trains[beforePulse].sentAt+2)
+		train.sentAt = max(now, s.trains[beforeProbeBurst].sentAt+2)
 	}
 	s.trains = append(s.trains, train)
 	for index := range s.pingCount {
 		for _, known := range s.peers {
 			switch {
 			case c.prober.GetSession(known.id) != known.session:
-			case index == 0 && len(s.trains) > afterPulse:
+			case index == 0 && len(s.trains) > afterProbeBurst:
 				c.prober.SendPing(known.id, train.getPaddedTimestamp(), reducedDatagram)
 			default:
 				c.prober.SendPing(known.id, train.getTimestamp(), 0)
@@ -178,9 +178,9 @@ func (c *RateControl) RecordPong(id protocol.ValidatorID, timestamp, arrival, no
 		return
 	}
 	switch timestamp {
-	case s.trains[beforePulse].getFillerTimestamp():
-		known.missingFillerPongs = max(known.missingFillerPongs-1, 0)
-	case s.trains[beforePulse].getCheckTimestamp():
+	case s.trains[beforeProbeBurst].getPaddingTimestamp():
+		known.missingPaddingPongs = max(known.missingPaddingPongs-1, 0)
+	case s.trains[beforeProbeBurst].getCheckTimestamp():
 		known.hasCheckPong = true
 	}
 	trainIndex := slices.IndexFunc(s.trains, func(train pingTrain) bool {
@@ -220,21 +220,21 @@ func (s *linkSample) listMeasured(train int) []*samplePeer {
 // computeJitter returns the median spread of the first train's delays, which one faulty peer cannot set.
 func computeJitter(peers []*samplePeer) time.Duration {
 	return getQuantile(peers, 0.5, func(known *samplePeer) time.Duration {
-		return min(max(known.delays[beforePulse].getSpread(), 1), sampleTimeout)
+		return min(max(known.delays[beforeProbeBurst].getSpread(), 1), sampleTimeout)
 	})
 }
 
 // getEndTime returns when the sample ends if no further pong arrives.
 func (s *linkSample) getEndTime() instant {
 	timeout := s.trains[0].sentAt + sampleTimeout
-	answered := s.listAnswered(beforePulse, 1)
+	answered := s.listAnswered(beforeProbeBurst, 1)
 	if !s.isMajority(answered) {
 		return timeout
 	}
 	silence := minSampleSilence + max(s.jitter, computeJitter(answered))/4
-	// The last pongs after a pulse have the highest delays. Without them, the pulse would prove too high a rate.
-	isPulseIncomplete := len(s.trains) > afterPulse && len(s.listAnswered(afterPulse, s.pingCount-s.pingCount/8)) < len(answered)
-	if isPulseIncomplete || !s.isMajority(s.listAnswered(len(s.trains)-1, (s.pingCount+1)/2)) {
+	// The last pongs after a probe burst have the highest delays. Without them, the probe burst would prove too high a rate.
+	isProbeBurstIncomplete := len(s.trains) > afterProbeBurst && len(s.listAnswered(afterProbeBurst, s.pingCount-s.pingCount/8)) < len(answered)
+	if isProbeBurstIncomplete || !s.isMajority(s.listAnswered(len(s.trains)-1, (s.pingCount+1)/2)) {
 		silence += maxPause // The other pings are in a queue, or it has dropped them.
 	}
 	return min(timeout, s.lastPongAt+silence)
@@ -258,10 +258,10 @@ func measureQueueDelay(peers []*samplePeer, now instant) (queueDelay time.Durati
 		known.base, known.baseAt = known.base+(now-known.baseAt)/clockDriftDivisor, now
 	}
 	if 2*len(measured) > len(peers) {
-		queueDelay = max(getQuantile(measured, 0.25, func(known *samplePeer) time.Duration { return known.delays[beforePulse].highest - known.base }), 0)
+		queueDelay = max(getQuantile(measured, 0.25, func(known *samplePeer) time.Duration { return known.delays[beforeProbeBurst].highest - known.base }), 0)
 	}
 	for _, known := range peers {
-		if delay := known.delays[beforePulse].highest; known.baseAt == 0 {
+		if delay := known.delays[beforeProbeBurst].highest; known.baseAt == 0 {
 			known.base, known.baseAt = delay-queueDelay, now
 		} else if delay < known.base {
 			known.base -= (known.base - delay) / 2

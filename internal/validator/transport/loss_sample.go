@@ -20,7 +20,7 @@ const (
 )
 
 // lossSample detects a rate that is too high for a queue that is too short to measure. Its pings leave among the other
-// packets, and share their loss. It covers only a load without a backlog, which starts no pulse.
+// packets, and share their loss. It covers only a load without a backlog, which starts no probe burst.
 type lossSample struct {
 	pings []lossPing
 	// first and last are those of pings.
@@ -44,7 +44,7 @@ func (c *RateControl) advanceLossSample(backlogBytes int, now instant) {
 	s, pacer := &c.loss, &c.pacer
 	switch {
 	case now < s.due:
-	case pacer.bytesPerSecond <= initialSendBytesPerSecond || pacer.pulseBytes > 0 || backlogBytes > pacer.computeBytes(minPulseBacklog):
+	case pacer.bytesPerSecond <= initialSendBytesPerSecond || pacer.probeBurstBytes > 0 || backlogBytes > pacer.computeBytes(minProbeBurstBacklog):
 		*s = lossSample{due: now + lossRetryDelay}
 	case len(s.pings) == 0 && len(c.sample.trains) != 1:
 	case len(s.pings) == lossPingCount:
@@ -92,7 +92,7 @@ func (s *lossSample) recordTrain(sample *linkSample) {
 	}
 	for _, known := range sample.peers {
 		s.trainPingCount += sample.pingCount
-		s.trainPongCount += known.delays[beforePulse].count
+		s.trainPongCount += known.delays[beforeProbeBurst].count
 	}
 }
 
@@ -118,16 +118,16 @@ func (s *lossSample) computeLossRate() float64 {
 	return lossRates[(len(lossRates)-1)/2]
 }
 
-// finishLossSample lowers the rate to what arrived. A backlog then forms, whose pulses find the link's rate.
+// finishLossSample lowers the rate to what arrived. A backlog then forms, whose probe bursts find the link's rate.
 func (c *RateControl) finishLossSample(now instant) {
 	s := &c.loss
 	pathLossRate := 1 - float64(s.trainPongCount)/float64(max(s.trainPingCount, 1))
 	noise := noiseDeviations * math.Sqrt(pathLossRate*(1-pathLossRate)/lossPingCount)
 	if lossRate := s.computeLossRate() - pathLossRate; lossRate >= max(overflowLossRate, noise) {
 		usedRate := float64(s.last.sentBytes-s.first.sentBytes) / (s.last.sentAt - s.first.sentAt).Seconds()
-		carriedRate := max(usedRate*(1-lossRate), usedRate/slowPulseFactor, initialSendBytesPerSecond)
+		carriedRate := max(usedRate*(1-lossRate), usedRate/slowProbeBurstFactor, initialSendBytesPerSecond)
 		c.pacer.setRate(min(int(carriedRate), c.pacer.bytesPerSecond), now)
-		c.pulseDue, c.pulseInterval, c.rateBeforeRise, c.hasShortQueue = now, 0, 0, true
+		c.probeBurstDue, c.probeBurstInterval, c.rateBeforeRise, c.hasShortQueue = now, 0, 0, true
 	}
 	*s = lossSample{}
 }

@@ -137,7 +137,7 @@ func (t *Transport) runMaintenance(now instant) {
 	}
 	t.nextMaintenance = t.nextBackground
 	t.checkDuePaths(now)
-	t.scheduleMaintenance(roundUpMaintenance(t.advanceSurvey(now)))
+	t.scheduleMaintenance(roundUpMaintenance(t.advanceReachabilitySample(now)))
 	budget := max(handshakesPerMaintenance-t.recentResponses, minInitiations)
 	if t.receiveDelay > maxReceiveDelay {
 		budget = minInitiations

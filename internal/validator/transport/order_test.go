@@ -19,7 +19,7 @@ func newStakedSender(t *testing.T, peerCount int) *manualTransport {
 	for id := 1; id < len(peers); id++ {
 		connectPair(t, sender, newManualTransport(t, id, peers[:1]), peers[id].ID)
 	}
-	sender.survey.due, sender.scheduler.isFixed = sender.readClock()+time.Hour, true // No ping is among the packets.
+	sender.reachability.due, sender.scheduler.isFixed = sender.readClock()+time.Hour, true // No ping is among the packets.
 	return sender
 }
 

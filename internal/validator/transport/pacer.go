@@ -44,9 +44,9 @@ type Pacer struct {
 	updatedAt instant
 	// sentBytes is cumulative, and includes packetHeaderBytes for each packet.
 	sentBytes int
-	// Data and Fetch may overdraw the sustained bucket by pulseBytes, and send nothing before pausedUntil.
-	pulseBytes  int
-	pausedUntil instant
+	// Data and Fetch may overdraw the sustained bucket by probeBurstBytes, and send nothing before pausedUntil.
+	probeBurstBytes int
+	pausedUntil     instant
 }
 
 // NewPacer returns a Pacer for Config.SendBytesPerSecond.
@@ -79,10 +79,10 @@ func (p *Pacer) setRate(bytesPerSecond int, now instant) {
 	p.peak = tokenBucket{rate: peakRateFactor * rate, burst: burst, tokens: min(p.peak.tokens, burst)}
 }
 
-// setPulse lets byteCount leave early, at factor times the rate.
-func (p *Pacer) setPulse(byteCount int, factor float64, now instant) {
+// setProbeBurst lets byteCount leave early, at factor times the rate.
+func (p *Pacer) setProbeBurst(byteCount int, factor float64, now instant) {
 	p.refillBuckets(now)
-	p.pulseBytes, p.peak.rate = byteCount, factor*float64(p.bytesPerSecond)
+	p.probeBurstBytes, p.peak.rate = byteCount, factor*float64(p.bytesPerSecond)
 }
 
 // spendPeakBurst leaves only keptBytes of the peak bucket's burst, which would by itself fill a short queue.
@@ -93,11 +93,11 @@ func (p *Pacer) spendPeakBurst(keptBytes int, now instant) {
 
 // GetReadyTime returns when channel may send length bytes.
 func (p *Pacer) GetReadyTime(channel Channel, length int) instant {
-	overdraft, earliest := p.pulseBytes, p.pausedUntil
+	overdraft, earliest := p.probeBurstBytes, p.pausedUntil
 	if channel != Data && channel != Fetch {
 		overdraft, earliest = p.computeBytes(consensusBurstTime), 0
 	}
-	if p.spreader.rate > 0 && p.pulseBytes == 0 && channel != Control {
+	if p.spreader.rate > 0 && p.probeBurstBytes == 0 && channel != Control {
 		earliest = max(earliest, p.updatedAt+p.spreader.getRefillTime(length))
 	}
 	return max(earliest, p.updatedAt+max(p.peak.getRefillTime(length), p.sustained.getRefillTime(length-overdraft)))

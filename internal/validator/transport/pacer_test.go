@@ -211,7 +211,7 @@ func TestBriefDelaysDoNotLowerTheRateBelowTheInitialOne(t *testing.T) {
 	}
 }
 
-// Each receiver's link is the limit, so the filler pulse, which one validator sends at a time, measures three times the share of a sender.
+// Each receiver's link is the limit, so the padding probe burst, which one validator sends at a time, measures three times the share of a sender.
 func TestSuddenOverloadOfSharedLinksLosesFewShards(t *testing.T) {
 	t.Parallel()
 	const validatorCount, shardsPerPeer, tickCount = 4, 35, 150

@@ -105,7 +105,7 @@ func (t *Transport) checkDuePaths(now instant) {
 
 // isPathInDoubt reports that the full size was not confirmed since a recent outage.
 func (t *Transport) isPathInDoubt(p *peer, now instant) bool {
-	return t.survey.hasRecentOutage(now) && p.path.confirmedAt < t.survey.quorumLostAt
+	return t.reachability.hasRecentOutage(now) && p.path.confirmedAt < t.reachability.quorumLostAt
 }
 
 // checkPath sends padded probes and then small pings, whose answers tell a size limit from an outage. Paths change with an outage

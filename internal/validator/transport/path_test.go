@@ -123,7 +123,7 @@ func TestFullPathsKeepOnePacketForEachMessageThroughLossAndPartitions(t *testing
 		cluster := transporttest.NewCluster(t, 6, transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 300 * time.Millisecond, LossRate: 0.05})
 		// Validator 0 gets no traffic that could confirm its packets.
 		sender := cluster.Transports[:1]
-		sender[0].FixSendRate() // The rate's single filler pulse is no cost of a message.
+		sender[0].FixSendRate() // The rate's single padding probe burst is no cost of a message.
 		broadcastFor(20*time.Second, sender, transport.MaxPayload, transport.MaxPayload, transport.MaxPayload)
 		limitDatagrams(cluster.Network, 0)
 		broadcastFor(10*time.Second, sender, transport.MaxPayload, transport.MaxPayload, transport.MaxPayload)

@@ -96,8 +96,8 @@ func (t *Transport) findHandler(p *peer, channel Channel) Handler {
 
 func (p *peer) isReachable() bool { return p.current != nil && !p.hasFailedProbe }
 
-// isUnheard reports that no packet has arrived since a probe failed.
-func (p *peer) isUnheard() bool { return p.hasFailedProbe && p.lastHeard < p.probeDue }
+// isSilentSinceFailure reports that no packet has arrived since a probe failed.
+func (p *peer) isSilentSinceFailure() bool { return p.hasFailedProbe && p.lastHeard < p.probeDue }
 
 // getInitialAddress returns where a new session sends, given the source of its handshake.
 func (p *peer) getInitialAddress(source netip.AddrPort) netip.AddrPort {

@@ -22,25 +22,25 @@ const (
 	calmLoadGain          = 1.25
 	calmTimeDivisor       = 4
 	maxCalmSampleInterval = time.Second
-	// A pulse needs a backlog of minPulseBacklog. It sends basePulseTime of the rate, plus one and a half times the jitter,
-	// up to maxPulseTime, and less behind a queue.
-	minPulseBacklog             = 20 * time.Millisecond
-	basePulseTime, maxPulseTime = 40 * time.Millisecond, 120 * time.Millisecond
-	// A pulse leaves at the peak rate. Once one has overflowed a short queue, they leave at slowPulseFactor times the rate.
-	// If one still overflows it, the next leave at the rate itself, and each overflow divides the rate by slowPulseFactor.
-	slowPulseFactor = 1.4
+	// A probe burst needs a backlog of minProbeBurstBacklog. It sends baseProbeBurstTime of the rate, plus one and a half times the jitter,
+	// up to maxProbeBurstTime, and less behind a queue.
+	minProbeBurstBacklog                  = 20 * time.Millisecond
+	baseProbeBurstTime, maxProbeBurstTime = 40 * time.Millisecond, 120 * time.Millisecond
+	// A probe burst leaves at the peak rate. Once one has overflowed a short queue, they leave at slowProbeBurstFactor times the rate.
+	// If one still overflows it, the next leave at the rate itself, and each overflow divides the rate by slowProbeBurstFactor.
+	slowProbeBurstFactor = 1.4
 	// shortQueueQuantumBytes then replaces pacingQuantumBytes, which could overflow that queue at any rate.
 	shortQueueQuantumBytes = 16 << 10
-	// A pulse that raises the rate by pulseGain is repeated at once. Otherwise the interval doubles within these limits.
-	pulseGain                          = 1.1
-	minPulseInterval, maxPulseInterval = 250 * time.Millisecond, 8 * time.Second
-	// latePulseInterval replaces maxPulseInterval after a pulse that the sender itself has delayed.
-	latePulseInterval = 500 * time.Millisecond
+	// A probe burst that raises the rate by probeBurstGain is repeated at once. Otherwise the interval doubles within these limits.
+	probeBurstGain                               = 1.1
+	minProbeBurstInterval, maxProbeBurstInterval = 250 * time.Millisecond, 8 * time.Second
+	// lateProbeBurstInterval replaces maxProbeBurstInterval after a probe burst that the sender itself has delayed.
+	lateProbeBurstInterval = 500 * time.Millisecond
 	// An error of worstErrorMargins times the margin leaves the rate within maxOvershoot times the link's. That limits
-	// a pulse that is short for the noise: a higher rate would overflow the queue before the next sample ends.
+	// a probe burst that is short for the noise: a higher rate would overflow the queue before the next sample ends.
 	worstErrorMargins = 3
 	maxOvershoot      = 1.15
-	// Unless a backlog has filled a pulse by then, one of filler follows between calibrationDelay and three times
+	// Unless a backlog has filled a probe burst by then, one of padding follows between calibrationDelay and three times
 	// that after the start. The first backlog then finds the rate of a slow link, or several times the initial one.
 	calibrationDelay = 500 * time.Millisecond
 	// A queue above maxQueueDelay plus the noise is drained by a pause of at most maxPause.
@@ -48,8 +48,8 @@ const (
 	maxPause      = 250 * time.Millisecond
 	// Other senders can keep a shared queue filled during one pause, so a delay belongs to the path only after maxDrainCount.
 	maxDrainCount = 3
-	// A pulse would refill a queue that two samples have found, so it waits for congestedPulseInterval.
-	congestedPulseInterval = 2 * time.Second
+	// A probe burst would refill a queue that two samples have found, so it waits for congestedProbeBurstInterval.
+	congestedProbeBurstInterval = 2 * time.Second
 )
 
 // Prober sends the packets with which a RateControl measures the link. They precede every channel, and the pacer
@@ -74,9 +74,9 @@ type WeightedPeer struct {
 // RateControl keeps the Pacer's rate just under the outbound link's capacity, so that a backlog waits in this
 // validator, where consensus messages overtake it. The rate survives idle time. See journal/decisions/pacing.md.
 //
-// The rate rises only by a pulse: a backlog's first bytes leave early, between two ping trains, and the
-// trains' distance on arrival shows how fast the link carried them. A pulse is bounded in bytes, so it cannot
-// overflow the link however late the answers come. The next pulse can undo a rise. Otherwise the rate falls only if a pause
+// The rate rises only by a probe burst: a backlog's first bytes leave early, between two ping trains, and the
+// trains' distance on arrival shows how fast the link carried them. A probe burst is bounded in bytes, so it cannot
+// overflow the link however late the answers come. The next probe burst can undo a rise. Otherwise the rate falls only if a pause
 // removes the queue that it caused, or if the link drops packets.
 //
 // It has no socket, clock or lock.
@@ -102,14 +102,14 @@ type RateControl struct {
 	// hasRecurringQueue means that a queue was drained, and that only samples directly after a pause have since been without one.
 	hasRecurringQueue bool
 
-	pulseDue                      instant
-	pulseInterval                 time.Duration
+	probeBurstDue                 instant
+	probeBurstInterval            time.Duration
 	hasShortQueue, replacesOldest bool
-	// hasSlowOverflow means that the latest pulse overflowed the queue, although hasShortQueue had slowed it.
+	// hasSlowOverflow means that the latest probe burst overflowed the queue, although hasShortQueue had slowed it.
 	hasSlowOverflow bool
-	// rateBeforeRise is the rate before the latest pulse if that raised it, and otherwise 0.
+	// rateBeforeRise is the rate before the latest probe burst if that raised it, and otherwise 0.
 	rateBeforeRise int
-	// calibrationDue is 0 once a whole pulse has been sent.
+	// calibrationDue is 0 once a whole probe burst has been sent.
 	calibrationDue instant
 }
 
@@ -141,17 +141,17 @@ func (c *RateControl) advanceSampling(consensusBytes, bulkBytes int, now instant
 	if c.isFixed {
 		return
 	}
-	if pacer.updateSpreading(consensusBytes, bulkBytes, c.getSpreadTime(), now) && pacer.pulseBytes == 0 {
+	if pacer.updateSpreading(consensusBytes, bulkBytes, c.getSpreadTime(), now) && pacer.probeBurstBytes == 0 {
 		backlogBytes = 0
 	}
 	c.advanceLossSample(backlogBytes, now)
 	switch trains := c.sample.trains; {
-	case pacer.pulseBytes > 0:
-		if c.isPulseComplete(backlogBytes, now) || backlogBytes == 0 {
-			if pacer.sentBytes-trains[0].sentBytes >= pacer.pulseBytes && backlogBytes > 0 {
+	case pacer.probeBurstBytes > 0:
+		if c.isProbeBurstComplete(backlogBytes, now) || backlogBytes == 0 {
+			if pacer.sentBytes-trains[0].sentBytes >= pacer.probeBurstBytes && backlogBytes > 0 {
 				c.calibrationDue = 0
 			}
-			pacer.setPulse(0, peakRateFactor, now)
+			pacer.setProbeBurst(0, peakRateFactor, now)
 			c.sendTrain(now)
 		}
 	case len(trains) > 0:
@@ -175,54 +175,54 @@ func (c *RateControl) getQuantumBytes() int {
 func (c *RateControl) startSampleIfBusy(backlogBytes int, now instant) {
 	pacer := &c.pacer
 	usedRate := pingTrain{sentAt: now, sentBytes: pacer.sentBytes}.computeRateSince(c.previous)
-	isBusy := usedRate > busyShare*float64(min(pacer.bytesPerSecond, initialSendBytesPerSecond)) && now-c.previous.sentAt > maxPulseTime
-	isPulseDue := now >= c.pulseDue && backlogBytes > pacer.computeBytes(minPulseBacklog)
-	if c.calibrationDue != 0 && now >= c.calibrationDue && !isPulseDue && c.prober.IsActive(now) {
-		if c.startSample(pulseJitterPerPing, now); 2*len(c.sample.peers) > min(samplePeerCount, len(c.peers)) {
+	isBusy := usedRate > busyShare*float64(min(pacer.bytesPerSecond, initialSendBytesPerSecond)) && now-c.previous.sentAt > maxProbeBurstTime
+	isProbeBurstDue := now >= c.probeBurstDue && backlogBytes > pacer.computeBytes(minProbeBurstBacklog)
+	if c.calibrationDue != 0 && now >= c.calibrationDue && !isProbeBurstDue && c.prober.IsActive(now) {
+		if c.startSample(probeBurstJitterPerPing, now); 2*len(c.sample.peers) > min(samplePeerCount, len(c.peers)) {
 			c.calibrationDue = 0
-			c.sendFillerPulse(pacer.computeBytes(maxPulseTime), now)
+			c.sendPaddingProbeBurst(pacer.computeBytes(maxProbeBurstTime), now)
 		}
 		return
 	}
-	if !isBusy && !isPulseDue && c.drainCount == 0 {
+	if !isBusy && !isProbeBurstDue && c.drainCount == 0 {
 		if now-c.previous.sentAt > maxPause {
 			c.previous, c.previousQueueDelay, c.calmLoad = pingTrain{sentAt: now, sentBytes: pacer.sentBytes}, 0, 0
 		}
 		return
 	}
-	if !isPulseDue {
+	if !isProbeBurstDue {
 		isCalm := usedRate < min(busyShare*float64(pacer.bytesPerSecond), calmLoadGain*c.calmLoad)
 		if !isCalm || now-c.previous.sentAt >= min((now-c.calmSince)/calmTimeDivisor, maxCalmSampleInterval) {
 			c.startSample(jitterPerPing, now)
 		}
 		return
 	}
-	c.startSample(pulseJitterPerPing, now)
-	pulseTime, factor := min(basePulseTime+3*c.sample.jitter/2, maxPulseTime), float64(peakRateFactor)
+	c.startSample(probeBurstJitterPerPing, now)
+	probeBurstTime, factor := min(baseProbeBurstTime+3*c.sample.jitter/2, maxProbeBurstTime), float64(peakRateFactor)
 	if c.sample.jitter == 0 {
-		pulseTime = maxPulseTime
+		probeBurstTime = maxProbeBurstTime
 	}
-	pulseTime -= min(2*c.previousQueueDelay, pulseTime/2)
+	probeBurstTime -= min(2*c.previousQueueDelay, probeBurstTime/2)
 	if c.hasShortQueue {
-		if factor = slowPulseFactor; c.hasSlowOverflow {
+		if factor = slowProbeBurstFactor; c.hasSlowOverflow {
 			factor = 1
 		}
 		pacer.spendPeakBurst(shortQueueQuantumBytes, now)
 	}
-	pacer.setPulse(pacer.computeBytes(pulseTime), factor, now)
+	pacer.setProbeBurst(pacer.computeBytes(probeBurstTime), factor, now)
 }
 
 func (c *RateControl) finishSample(now instant) {
 	sample := &c.sample
 	c.loss.recordTrain(sample)
-	answered := sample.listMeasured(beforePulse)
+	answered := sample.listMeasured(beforeProbeBurst)
 	queueDelay, drainCount := time.Duration(0), c.drainCount
 	if c.drainCount = 0; drainCount == 0 {
 		c.undrainedRate = c.pacer.bytesPerSecond
 	}
 	if len(answered) > 0 {
 		sample.jitter = max(sample.jitter, computeJitter(answered))
-		queueDelay = max(measureQueueDelay(answered, now)-sample.trains[beforePulse].lateness, 0)
+		queueDelay = max(measureQueueDelay(answered, now)-sample.trains[beforeProbeBurst].lateness, 0)
 	}
 	switch isQueued := queueDelay > maxQueueDelay+sample.getNoise(); {
 	case isQueued && drainCount == maxDrainCount:
@@ -235,18 +235,18 @@ func (c *RateControl) finishSample(now instant) {
 	case isQueued:
 		c.drainCount = drainCount + 1
 		c.drainQueue(queueDelay, now)
-	case len(sample.trains) > afterPulse && len(answered) > 0:
-		c.evaluatePulse(answered, now)
+	case len(sample.trains) > afterProbeBurst && len(answered) > 0:
+		c.evaluateProbeBurst(answered, now)
 	}
 	hasQueue := drainCount > 0 || queueDelay >= maxQueueDelay/2
 	c.hasRecurringQueue = c.drainCount > 0 || c.hasRecurringQueue && hasQueue
-	if load := sample.trains[beforePulse].computeRateSince(c.previous); hasQueue || load >= calmLoadGain*c.calmLoad {
+	if load := sample.trains[beforeProbeBurst].computeRateSince(c.previous); hasQueue || load >= calmLoadGain*c.calmLoad {
 		c.calmSince, c.calmLoad = now, load
 	}
 	if len(answered) > 0 {
-		sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known.delays[beforePulse].count == 0 })
+		sample.peers = slices.DeleteFunc(sample.peers, func(known *samplePeer) bool { return known.delays[beforeProbeBurst].count == 0 })
 	}
-	c.logger.Debug("sampled the outbound link", "rate", c.pacer.bytesPerSecond, "queue_delay", queueDelay, "jitter", sample.jitter, "has_pulse", len(sample.trains) > afterPulse, "peers", len(answered))
+	c.logger.Debug("sampled the outbound link", "rate", c.pacer.bytesPerSecond, "queue_delay", queueDelay, "jitter", sample.jitter, "has_probe_burst", len(sample.trains) > afterProbeBurst, "peers", len(answered))
 	c.previous, c.previousQueueDelay, sample.trains = sample.trains[0], queueDelay, sample.trains[:0]
 	sample.takenCount, sample.departedCount, sample.checkDue = 0, 0, 0
 }
@@ -270,9 +270,9 @@ func (c *RateControl) drainQueue(queueDelay time.Duration, now instant) {
 	// Jitter that keeps packets in order looks the same, and only a long train tells it from a queue.
 	c.sample.jitter = max(c.sample.jitter, min(queueDelay, maxPause))
 	pacer.pausedUntil = now + min(pause, maxPause)
-	c.pulseDue, c.pulseInterval = pacer.pausedUntil+minPulseInterval, minPulseInterval
+	c.probeBurstDue, c.probeBurstInterval = pacer.pausedUntil+minProbeBurstInterval, minProbeBurstInterval
 	if c.hasRecurringQueue || c.previousQueueDelay >= maxQueueDelay/2 {
-		c.pulseDue = pacer.pausedUntil + congestedPulseInterval
+		c.probeBurstDue = pacer.pausedUntil + congestedProbeBurstInterval
 	}
 	pacer.setRate(max(min(carriedRate, pacer.bytesPerSecond), min(int(usedRate), pacer.bytesPerSecond)/2, minRate), now)
 }

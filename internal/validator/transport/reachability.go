@@ -8,16 +8,16 @@ import (
 )
 
 const (
-	// While messages are sent, surveyPeerCount peers are drawn by stake and pinged in each surveyInterval. If a result
-	// contradicts a peer's state, largeSurveyPeerCount are. Every reachable peer is probed once minSilentCount of one survey
+	// While messages are sent, reachabilitySamplePeerCount peers are drawn by stake and pinged in each reachabilitySampleInterval. If a result
+	// contradicts a peer's state, largeReachabilitySamplePeerCount are. Every reachable peer is probed once minSilentCount of one reachability sample
 	// are silent, which is a third of a large one. Every other peer is once over half of those, and minAnsweredCount, answer.
-	surveyInterval                        = 500 * time.Millisecond
-	surveyPeerCount, largeSurveyPeerCount = 4, 12
-	minSilentCount, minAnsweredCount      = 4, 3
-	// surveyLifetime is how long after the latest message the surveys continue.
-	surveyLifetime = 10 * time.Second
-	// A survey's ping has one and a half round trips, plus surveyMargin.
-	surveyMargin = 50 * time.Millisecond
+	reachabilitySampleInterval                                    = 500 * time.Millisecond
+	reachabilitySamplePeerCount, largeReachabilitySamplePeerCount = 4, 12
+	minSilentCount, minAnsweredCount                              = 4, 3
+	// reachabilitySampleLifetime is how long after the latest message the reachability samples continue.
+	reachabilitySampleLifetime = 10 * time.Second
+	// A reachability sample's ping has one and a half round trips, plus reachabilitySampleMargin.
+	reachabilitySampleMargin = 50 * time.Millisecond
 	// sweepBurst sweeps may follow each other while a quorum stays reachable. Further ones have the handshakes'
 	// retry interval, so that overloaded peers, which answer late, do not cause more load.
 	sweepBurst = 2
@@ -25,13 +25,13 @@ const (
 	recoverySweepBurst = 4
 	// A peer is probed once it has been silent for maxUnansweredMessages on the Data channel, and for probeInterval.
 	maxUnansweredMessages = 16
-	// After a quorum was unreachable, the surveys find the peers that have returned within sweepDuration.
+	// After a quorum was unreachable, the reachability samples find the peers that have returned within sweepDuration.
 	sweepDuration = 5 * time.Second
 )
 
-// survey finds a change in the reachability of much stake, at a cost and in a time that do not depend on the
+// reachabilitySampler finds a change in the reachability of much stake, at a cost and in a time that do not depend on the
 // number of peers.
-type survey struct {
+type reachabilitySampler struct {
 	// reachable and unreachable hold the peers that were pinged at startedAt, by their state then.
 	reachable, unreachable []*peer
 	startedAt, due         instant
@@ -43,15 +43,17 @@ type survey struct {
 	quorumLostAt instant
 }
 
-func (s *survey) hasRecentOutage(now instant) bool { return now-s.quorumLostAt < sweepDuration }
+func (s *reachabilitySampler) hasRecentOutage(now instant) bool {
+	return now-s.quorumLostAt < sweepDuration
+}
 
 // getWeight is the stake, plus one so that peers without any are drawn too.
 func (p *peer) getWeight() float64 { return float64(p.stake) + 1 }
 
-// advanceSurvey returns when it is due again.
-func (t *Transport) advanceSurvey(now instant) instant {
-	s := &t.survey
-	if now-s.lastMessageAt > surveyLifetime {
+// advanceReachabilitySample returns when it is due again.
+func (t *Transport) advanceReachabilitySample(now instant) instant {
+	s := &t.reachability
+	if now-s.lastMessageAt > reachabilitySampleLifetime {
 		s.reachable, s.unreachable = nil, nil
 		return t.nextBackground
 	}
@@ -59,7 +61,7 @@ func (t *Transport) advanceSurvey(now instant) instant {
 		return due
 	}
 	silentCount, answeredCount := len(s.reachable)-s.countAnswers(s.reachable), s.countAnswers(s.unreachable)
-	// Heavy loss or late answers rarely give a complete survey, so the earlier sweeps found a partition, and the next one may follow.
+	// Heavy loss or late answers rarely give a complete reachability sample, so the earlier sweeps found a partition, and the next one may follow.
 	if silentCount == 0 && answeredCount == len(s.unreachable) && s.hasRecentOutage(now) && t.GetSlowRoundTrip() == 0 {
 		s.sweeps, s.recoverySweeps = nil, nil
 	}
@@ -69,15 +71,15 @@ func (t *Transport) advanceSurvey(now instant) instant {
 	if answeredCount >= minAnsweredCount && 2*answeredCount > len(s.unreachable) {
 		t.sweepPeers(false, now)
 	}
-	if len(s.reachable)+len(s.unreachable) == surveyPeerCount && silentCount+answeredCount > 0 {
-		t.startSurvey(largeSurveyPeerCount, now)
+	if len(s.reachable)+len(s.unreachable) == reachabilitySamplePeerCount && silentCount+answeredCount > 0 {
+		t.startReachabilitySample(largeReachabilitySamplePeerCount, now)
 	} else {
-		t.startSurvey(surveyPeerCount, now)
+		t.startReachabilitySample(reachabilitySamplePeerCount, now)
 	}
 	return s.due
 }
 
-func (s *survey) countAnswers(peers []*peer) (count int) {
+func (s *reachabilitySampler) countAnswers(peers []*peer) (count int) {
 	for _, p := range peers {
 		if p.answeredAt >= s.startedAt {
 			count++
@@ -86,12 +88,12 @@ func (s *survey) countAnswers(peers []*peer) (count int) {
 	return count
 }
 
-// startSurvey pings the peers at count evenly spaced points of the stake.
-func (t *Transport) startSurvey(count int, now instant) {
-	s := &t.survey
+// startReachabilitySample pings the peers at count evenly spaced points of the stake.
+func (t *Transport) startReachabilitySample(count int, now instant) {
+	s := &t.reachability
 	s.reachable, s.unreachable, s.startedAt, s.due = s.reachable[:0], s.unreachable[:0], now, now
-	if count == surveyPeerCount {
-		s.due += surveyInterval
+	if count == reachabilitySamplePeerCount {
+		s.due += reachabilitySampleInterval
 	}
 	spacing := s.totalWeight / float64(count)
 	remaining := spacing * rand.Float64()
@@ -102,7 +104,7 @@ func (t *Transport) startSurvey(count int, now instant) {
 			} else {
 				s.unreachable = append(s.unreachable, p)
 			}
-			s.due = max(s.due, now+min(p.roundTrip*3/2+surveyMargin, 2*surveyInterval))
+			s.due = max(s.due, now+min(p.roundTrip*3/2+reachabilitySampleMargin, 2*reachabilitySampleInterval))
 			if p.current != nil {
 				t.startProbe(p, now)
 			}
@@ -112,7 +114,7 @@ func (t *Transport) startSurvey(count int, now instant) {
 
 // sweepPeers probes every peer that has a session and the state isReachable.
 func (t *Transport) sweepPeers(isReachable bool, now instant) {
-	s := &t.survey
+	s := &t.reachability
 	limiter, burst := &s.sweeps, sweepBurst
 	if !isReachable {
 		limiter, burst = &s.recoverySweeps, recoverySweepBurst
@@ -137,16 +139,16 @@ func (t *Transport) checkQuorum(now instant) {
 			unreachableWeight += p.getWeight()
 		}
 	}
-	if 3*unreachableWeight >= t.survey.totalWeight {
-		t.survey.quorumLostAt = now
+	if 3*unreachableWeight >= t.reachability.totalWeight {
+		t.reachability.quorumLostAt = now
 	}
 }
 
 // admitData reports whether p gets a Data message. A dead minority gets none, because the other validators need that
 // part of their links to relay its shards. Without a quorum every peer does, so that a healed partition loses no data.
 func (t *Transport) admitData(p *peer, now instant) bool {
-	if p.isUnheard() {
-		return t.survey.hasRecentOutage(now)
+	if p.isSilentSinceFailure() {
+		return t.reachability.hasRecentOutage(now)
 	}
 	if p.unansweredCount < maxUnansweredMessages {
 		p.unansweredCount++

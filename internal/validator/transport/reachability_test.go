@@ -20,7 +20,7 @@ func newStar(t *testing.T, network *transporttest.Network, count int) (hub *tran
 		peers = append(peers, newPeer(protocol.ValidatorID(index), index, index))
 		peers[index-1].Stake = 1
 		config := newConfig(network, index, index)
-		config.SendBytesPerSecond = megabyte // Thousands of filler pulses would only slow the test.
+		config.SendBytesPerSecond = megabyte // Thousands of padding probe bursts would only slow the test.
 		members = append(members, startTransport(t, config, newPeer(0, 0, 0)))
 	}
 	hub = startTransport(t, newConfig(network, 0, 0), peers...)
@@ -42,8 +42,8 @@ func newStar(t *testing.T, network *transporttest.Network, count int) (hub *tran
 func TestVerdictOnAQuorumDoesNotSlowWithPeerCount(t *testing.T) {
 	for _, count := range []int{6, 2000} {
 		for name, isDropped := range map[string]func(from, to int) bool{
-			"cut off": func(int, int) bool { return true },
-			"unheard": func(from, _ int) bool { return from == 0 },
+			"cut off":           func(int, int) bool { return true },
+			"outbound-isolated": func(from, _ int) bool { return from == 0 },
 		} {
 			t.Run(fmt.Sprint(name, " among ", count), func(t *testing.T) {
 				t.Parallel()

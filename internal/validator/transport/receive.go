@@ -117,7 +117,7 @@ func (t *Transport) receiveData(state *inbound, packet Packet, now instant) bool
 		t.installSession(p, used)
 	case p.current:
 		// Only a pong shows that the peer hears this validator.
-		if plaintext[0]&unheardFlag != 0 || p.hasFailedProbe {
+		if plaintext[0]&pingRequestFlag != 0 || p.hasFailedProbe {
 			t.requestProbe(p, now)
 		}
 		if now-used.createdAt > sessionOverlap {

@@ -41,8 +41,8 @@ func (t *Transport) newMessage(data []byte) *OutboundMessage {
 		return nil
 	}
 	t.nextMessageID++
-	t.survey.lastMessageAt = t.readClock()
-	return copyMessage(data, t.nextMessageID, t.survey.lastMessageAt)
+	t.reachability.lastMessageAt = t.readClock()
+	return copyMessage(data, t.nextMessageID, t.reachability.lastMessageAt)
 }
 
 // enqueuePacket queues a finished handshake or ping, ahead of every channel.
@@ -158,8 +158,8 @@ func (t *Transport) sealFrames(p *peer, packet []byte) []byte {
 		packet[dataHeaderBytes] |= fullSizeFlag
 		p.path.mustConfirm = false
 	}
-	if p.isUnheard() {
-		packet[dataHeaderBytes] |= unheardFlag
+	if p.isSilentSinceFailure() {
+		packet[dataHeaderBytes] |= pingRequestFlag
 	}
 	if p.current.sendCounter >= rekeyPackets {
 		p.needsRekey = true
@@ -172,7 +172,9 @@ type linkDriver struct{ *Transport }
 
 func (d linkDriver) WakeSender() { d.requestSend() }
 
-func (d linkDriver) IsActive(now instant) bool { return now-d.survey.lastMessageAt < surveyLifetime }
+func (d linkDriver) IsActive(now instant) bool {
+	return now-d.reachability.lastMessageAt < reachabilitySampleLifetime
+}
 
 func (d linkDriver) GetSession(id protocol.ValidatorID) any {
 	if p := d.findPeer(id); p != nil && p.isReachable() {

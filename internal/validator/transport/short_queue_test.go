@@ -32,7 +32,7 @@ func TestSendingRateBehindAShortQueue(t *testing.T) {
 	}
 }
 
-// The offered load is above the link's rate and below the sending rate, so no backlog starts a pulse.
+// The offered load is above the link's rate and below the sending rate, so no backlog starts a probe burst.
 func TestOverestimatedRateFallsBehindAShortQueue(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -74,7 +74,7 @@ func TestBurstsDoNotOverflowAShortQueue(t *testing.T) {
 	}
 }
 
-// Two validators that calibrate together send each other the pings of one pulse and the pongs of another, all within one limit.
+// Two validators that calibrate together send each other the pings of one probe burst and the pongs of another, all within one limit.
 func TestSimultaneousCalibrationsLoseNoPing(t *testing.T) {
 	t.Parallel()
 	for range 30 {

@@ -19,9 +19,9 @@ func (t *Transport) SetSiblings(ids []protocol.ValidatorID) {
 func (t *Transport) updateSchedulerPeers() {
 	var siblings []Recipient
 	remotePeers := make([]WeightedPeer, 0, len(t.ring))
-	t.survey.totalWeight = 0
+	t.reachability.totalWeight = 0
 	for _, p := range t.ring {
-		if t.survey.totalWeight += p.getWeight(); slices.Contains(t.siblingIDs, p.id) {
+		if t.reachability.totalWeight += p.getWeight(); slices.Contains(t.siblingIDs, p.id) {
 			siblings = append(siblings, p)
 		} else {
 			remotePeers = append(remotePeers, WeightedPeer{ID: p.id, Weight: p.getWeight()})

@@ -172,7 +172,7 @@ func (t *Transport) receiveEnvelope(origin *peer, envelope []byte, now instant) 
 
 // admitPass charges origin for one copy of a message of byteCount. Its burst is two of the longest messages for each sibling.
 func (t *Transport) admitPass(origin *peer, byteCount int, now instant) bool {
-	weight := (origin.getWeight()/t.survey.totalWeight + 1/float64(len(t.ring))) / 2
+	weight := (origin.getWeight()/t.reachability.totalWeight + 1/float64(len(t.ring))) / 2
 	origin.passDebt, origin.passTime = max(origin.passDebt-weight*passBytesPerSecond*(now-origin.passTime).Seconds(), 0), now
 	if byteCount > maxSiteMessageBytes || origin.passDebt >= float64(2*maxSiteMessageBytes*len(t.siblingIDs)) {
 		return false

@@ -10,7 +10,7 @@ const (
 )
 
 // spreader sends evenly: at the recently used rate, plus what clears the backlog in the spread time. A short queue may
-// be shared, so no pulse shows which part of the link is free, and bursts at any fixed rate would collide. See journal/decisions/short-queues.md.
+// be shared, so no probe burst shows which part of the link is free, and bursts at any fixed rate would collide. See journal/decisions/short-queues.md.
 type spreader struct {
 	// The bucket's rate is 0 while the queue is long.
 	tokenBucket
@@ -32,7 +32,7 @@ func (p *Pacer) updateSpreading(consensusBytes, bulkBytes int, spreadTime time.D
 		s.tokenBucket = tokenBucket{}
 		return false
 	}
-	// Only a backlog earns more than a quantum, so that a late timer costs no rate. A pulse leaves no debt.
+	// Only a backlog earns more than a quantum, so that a late timer costs no rate. A probe burst leaves no debt.
 	backlogRate := float64(consensusBytes)/minSpreadTime.Seconds() + float64(bulkBytes)/spreadTime.Seconds()
 	s.rate, s.burst = max(s.usedRate+backlogRate, minSendBytesPerSecond), p.sustained.burst
 	if backlogRate == 0 {

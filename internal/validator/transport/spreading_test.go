@@ -9,29 +9,29 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// fillerPath answers every ping, except fillerLossRate of those among the filler.
-type fillerPath struct {
-	control        *RateControl
-	random         *rand.Rand
-	fillerLossRate float64
-	answered       []lossPing
+// paddingPath answers every ping, except paddingLossRate of those among the padding.
+type paddingPath struct {
+	control         *RateControl
+	random          *rand.Rand
+	paddingLossRate float64
+	answered        []lossPing
 }
 
-func (*fillerPath) GetSession(protocol.ValidatorID) any   { return true }
-func (*fillerPath) SendPadding(protocol.ValidatorID, int) {}
-func (*fillerPath) IsActive(instant) bool                 { return true }
+func (*paddingPath) GetSession(protocol.ValidatorID) any   { return true }
+func (*paddingPath) SendPadding(protocol.ValidatorID, int) {}
+func (*paddingPath) IsActive(instant) bool                 { return true }
 
-func (p *fillerPath) SendPing(id protocol.ValidatorID, timestamp instant, _ int) {
-	if timestamp != p.control.sample.trains[beforePulse].getFillerTimestamp() || p.random.Float64() >= p.fillerLossRate {
+func (p *paddingPath) SendPing(id protocol.ValidatorID, timestamp instant, _ int) {
+	if timestamp != p.control.sample.trains[beforeProbeBurst].getPaddingTimestamp() || p.random.Float64() >= p.paddingLossRate {
 		p.answered = append(p.answered, lossPing{id: id, timestamp: timestamp})
 	}
 }
 
-// A short queue can drain just before the train that follows the filler.
-func TestLossAmongTheFillerShowsAShortQueue(t *testing.T) {
+// A short queue can drain just before the train that follows the padding.
+func TestLossAmongThePaddingShowsAShortQueue(t *testing.T) {
 	const start = time.Minute
 	for lossRate, expected := range map[float64]bool{0: false, 0.1: false, 0.6: true} {
-		path := &fillerPath{random: rand.New(rand.NewPCG(1, 2)), fillerLossRate: lossRate}
+		path := &paddingPath{random: rand.New(rand.NewPCG(1, 2)), paddingLossRate: lossRate}
 		path.control = new(NewRateControl(path, 0, path.random, slog.New(slog.DiscardHandler), 0))
 		path.control.SetPeers([]WeightedPeer{{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}})
 		// The second pass answers the pings that tell lost pongs from late ones.
@@ -48,15 +48,15 @@ func TestLossAmongTheFillerShowsAShortQueue(t *testing.T) {
 	}
 }
 
-// The pongs of the filler, and of every later ping, wait for a core at the peers or in this validator's socket.
+// The pongs of the padding, and of every later ping, wait for a core at the peers or in this validator's socket.
 func TestLatePongsShowNoShortQueue(t *testing.T) {
 	const start = time.Minute
-	path := &fillerPath{random: rand.New(rand.NewPCG(1, 2))}
+	path := &paddingPath{random: rand.New(rand.NewPCG(1, 2))}
 	path.control = new(NewRateControl(path, 0, path.random, slog.New(slog.DiscardHandler), 0))
 	path.control.SetPeers([]WeightedPeer{{1, 1}, {2, 1}, {3, 1}})
 	path.control.advanceSampling(0, 0, start)
 	for _, ping := range path.answered {
-		if ping.timestamp == path.control.sample.trains[beforePulse].getTimestamp() {
+		if ping.timestamp == path.control.sample.trains[beforeProbeBurst].getTimestamp() {
 			path.control.RecordPong(ping.id, ping.timestamp, start+time.Millisecond, start+2*time.Millisecond)
 		}
 	}

@@ -139,7 +139,7 @@ type Transport struct {
 	outbound
 	maintenance
 	unlisted        unlistedPeers
-	survey          survey
+	reachability    reachabilitySampler
 	sites           siteTable
 	reassemblyBytes int
 	stats           Stats

@@ -206,7 +206,7 @@ func TestMessagesWaitForTheFirstSession(t *testing.T) {
 func TestReplayedAndAlteredPacketsDisturbNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := transporttest.NewCluster(t, 2, wanConditions)
-		cluster.Transports[1].FixSendRate() // A filler pulse would only repeat one kind of packet.
+		cluster.Transports[1].FixSendRate() // A padding probe burst would only repeat one kind of packet.
 		var mutex sync.Mutex
 		var recorded []transport.Packet
 		cluster.Network.SetFilter(func(_, to int, data []byte) bool {

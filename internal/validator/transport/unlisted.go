@@ -18,7 +18,7 @@ const (
 	minUnlistedLifetime = 10 * time.Second
 )
 
-// unlistedPeers are not in the ring, so they get no initiation, probe, pulse or broadcast. Only their Fetch
+// unlistedPeers are not in the ring, so they get no initiation, probe, probe burst or broadcast. Only their Fetch
 // messages are delivered, and only to handler.
 type unlistedPeers struct {
 	isAccepting bool

@@ -12,17 +12,17 @@ const (
 	minConfirmation, maxConfirmation = 500 * time.Millisecond, 3 * time.Second
 )
 
-// unheardDetector tells a validator that no quorum hears from a ledger that halts: a block is proposed and certified
+// outboundIsolationDetector tells a validator that no quorum hears from a ledger that halts: a block is proposed and certified
 // while no quorum answers.
-type unheardDetector struct {
-	// quorumLossTime is when the transport began to reach no quorum, and verdictTime when the validator is unheard. Both may be zero.
+type outboundIsolationDetector struct {
+	// quorumLossTime is when the transport began to reach no quorum, and verdictTime when the validator is outbound-isolated. Both may be zero.
 	quorumLossTime, verdictTime time.Time
 }
 
-// update reports whether the validator is unheard. headAge is that of the head's timestamp.
-func (d *unheardDetector) update(now time.Time, headAge time.Duration, hasQuorum, isStalled bool) bool {
+// updateVerdict reports whether the validator is outbound-isolated. headAge is that of the head's timestamp.
+func (d *outboundIsolationDetector) updateVerdict(now time.Time, headAge time.Duration, hasQuorum, isStalled bool) bool {
 	if hasQuorum {
-		*d = unheardDetector{}
+		*d = outboundIsolationDetector{}
 		return false
 	}
 	if d.quorumLossTime.IsZero() {

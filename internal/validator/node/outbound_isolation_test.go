@@ -15,16 +15,16 @@ func getReadinessCode(t *testing.T, c *nodetest.Cluster, id protocol.ValidatorID
 
 func TestIdleValidatorThatHalfOfStakeHearsIsNotReady(t *testing.T) {
 	t.Parallel()
-	const unheard = 6
+	const isolated = 6
 	nodetest.Run(t, 7, nil, func(t *testing.T, c *nodetest.Cluster) {
-		c.Links.SetFilter(func(from, to int, _ []byte) bool { return from != unheard || to > 2 })
+		c.Links.SetFilter(func(from, to int, _ []byte) bool { return from != isolated || to > 2 })
 		time.Sleep(12 * time.Second)
-		if code, otherCode := getReadinessCode(t, c, unheard), getReadinessCode(t, c, 0); code != client.CodeUnavailable || otherCode != "" {
-			t.Errorf("/readyz has code %q at the unheard validator and %q at another, expected unavailable and none", code, otherCode)
+		if code, otherCode := getReadinessCode(t, c, isolated), getReadinessCode(t, c, 0); code != client.CodeUnavailable || otherCode != "" {
+			t.Errorf("/readyz has code %q at the outbound-isolated validator and %q at another, expected unavailable and none", code, otherCode)
 		}
 		c.Isolate()
 		time.Sleep(5 * nodetest.RoundInterval)
-		if code := getReadinessCode(t, c, unheard); code != "" {
+		if code := getReadinessCode(t, c, isolated); code != "" {
 			t.Errorf("/readyz has code %q after the heal, expected none", code)
 		}
 	})
@@ -32,13 +32,13 @@ func TestIdleValidatorThatHalfOfStakeHearsIsNotReady(t *testing.T) {
 
 func TestValidatorThatNoQuorumHearsIsNotReadyWithinFourSeconds(t *testing.T) {
 	t.Parallel()
-	const unheard = 6
+	const isolated = 6
 	nodetest.Run(t, 7, nil, func(t *testing.T, c *nodetest.Cluster) {
 		// Each attempt starts at another point of the round.
 		for attempt := range 5 {
-			c.Links.SetFilter(func(from, to int, _ []byte) bool { return from != unheard || to > 2 })
+			c.Links.SetFilter(func(from, to int, _ []byte) bool { return from != isolated || to > 2 })
 			time.Sleep(4 * time.Second)
-			if code := getReadinessCode(t, c, unheard); code != client.CodeUnavailable {
+			if code := getReadinessCode(t, c, isolated); code != client.CodeUnavailable {
 				t.Errorf("/readyz has code %q in attempt %d, expected unavailable", code, attempt)
 			}
 			c.Isolate()
@@ -47,7 +47,7 @@ func TestValidatorThatNoQuorumHearsIsNotReadyWithinFourSeconds(t *testing.T) {
 	})
 }
 
-func TestHaltAndItsEndMakeNoValidatorUnheard(t *testing.T) {
+func TestHaltAndItsEndMakeNoValidatorOutboundIsolated(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
 		for _, haltDuration := range []time.Duration{3 * time.Second, 5 * time.Second, 20 * time.Second} {
