@@ -88,7 +88,8 @@ func newCeremonyCommands(kind ceremonyKind) []*cobra.Command {
 	finalize.Example += " --out result.json"
 	cli.RequireFlags(finalize, "out")
 	status, statusStep := newStep("status", "Name absent and faulty firms, and show who confirmed the "+kind.outputName+" hash",
-		"The exit status is 0 only when firms with more than two thirds of stake have confirmed, enough firms have\nvalid shares to sign seeds whichever firms are faulty, and no other result can become final.", false, (*ceremony.Step).RunStatus)
+		"The exit status is 0 only when firms with more than two thirds of stake have confirmed, enough firms have\nvalid shares to sign seeds whichever firms are faulty, and no other result can become final.\n\n"+
+			"The faults equivocation, invalid_deal, invalid_shares, unanswered_complaint and unreviewed_deal exclude the\nfirm's deal. With no_deal it has none. The faults false_complaint and no_review leave its deal in the result.", false, (*ceremony.Step).RunStatus)
 	for command, step := range map[*cobra.Command]*ceremonyStep{finalize: finalizeStep, status: statusStep} {
 		command.Flags().UintSliceVar(&step.AbsentFirms, "absent", nil, "`IDs` of firms that stopped taking part; with the faulty ones, they must hold under a third of stake")
 	}

@@ -37,7 +37,26 @@ func newConnectorCommand() *cobra.Command {
 		Short: "Serve a firm's systems: payments as JSON or ISO 20022",
 		Long: `Serve a firm's systems over HTTP, until SIGINT or SIGTERM. The connector holds the firm's keys, and
 encrypts, signs, submits and retries each payment. The ledger remembers each one, so a firm may run several.
-Every caller needs a bearer token of --token-file. Without --key, the connector only reads.`,
+Every caller needs a bearer token of --token-file. Without --key, the connector only reads.
+
+Each line of the token file is a secret alone, or
+  token NAME SECRET rights=LIST accounts=LIST [payment_limit=LIST] [daily_limit=LIST]
+NAME has up to 21 letters, digits and ._-. A secret has at least 22 random characters. A list has commas
+and no spaces: pay,read or F3-0,F3-10..F3-19 or USD:20000,EUR:500. A word that starts with # begins a comment.
+
+These lines are invalid:
+  - One that starts with an option, or with another format's comment: ; // -- /* <!--
+  - A secret alone that is indented after a named token, or has under 5 distinct characters. In a file with
+    comments or named tokens, also one that contains a comma, a colon or two dots, or repeats another.
+  - A secret alone that follows a comment, if it has hyphenated words or a character outside base64. Put an
+    empty line before it.
+  - A last line without a line break, if it can move money and lacks one of the two limits, or if it ends
+    in a single account.
+An invalid line stops the start. In a running connector it disables each secret on it, the named token that
+it may continue, and the bare secrets between an invalid named token and the next valid one.
+
+With a daily_limit, the connector does not start while the current day's audit file is incomplete. After a
+start, that token's payments wait 2 to 15 s for the first answer of a --node, and get 503 without it.`,
 		Example: `  dovetail connector --firm 3 --node https://a.example:7443 --node https://b.example:7443 \
       --genesis genesis.json --key acme/payment.pem --access-key acme/access.pem \
       --encryption-keys acme/encryption --token-file acme/connector.token --routing-table routing.csv`,

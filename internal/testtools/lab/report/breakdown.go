@@ -34,12 +34,16 @@ type Interval struct {
 	EndSeconds   float64 `json:"end_s"`
 	BlockCount   int     `json:"block_count"`
 	// EntriesPerS counts the entries of the blocks first seen in the interval.
-	EntriesPerS       float64         `json:"entries_per_s"`
-	UncertifiedCount  int             `json:"uncertified_transfers"`
-	Typical           TransferStages  `json:"typical_transfer"`
-	SlowestPercent    TransferStages  `json:"slowest_percent_of_transfers"`
-	Phases            []PhaseTimes    `json:"phases"`
-	Shares            []Share         `json:"shares"`
+	EntriesPerS      float64 `json:"entries_per_s"`
+	UncertifiedCount int     `json:"uncertified_transfers"`
+	// Typical covers the certified transfers between the p45 and the p55, and SlowestPercent those above the p99.
+	Typical        TransferStages `json:"typical_transfer"`
+	SlowestPercent TransferStages `json:"slowest_percent_of_transfers"`
+	// Phases has times from a block's timestamp, over all validators and blocks. A block that one never applied counts until the run's end.
+	Phases []PhaseTimes `json:"phases"`
+	// Shares has CPU, run-queue and steal time from /proc, the durations of syncs and tasks, which add up over threads, and the shaper's bytes and drops.
+	Shares []Share `json:"shares"`
+	// SlowestValidators applied blocks last. Each one's Cause names its faults, and its shares that clearly exceed the median.
 	SlowestValidators []SlowValidator `json:"slowest_validators"`
 }
 

@@ -23,7 +23,7 @@ type Report struct {
 	Transfers      TransferCounts      `json:"transfers"`
 	CertifiedPerS  float64             `json:"certified_per_s"`
 	Latency        Latency             `json:"latency_ms"`
-	// Phases splits the latency of certified transfers.
+	// Phases splits the latency of certified transfers at the block's timestamp, and at the first time that a client saw the block.
 	Phases           map[string]Quantiles  `json:"phases_ms"`
 	Rounds           Rounds                `json:"rounds"`
 	ResumeMillis     float64               `json:"resume_ms"`
@@ -39,12 +39,14 @@ type Report struct {
 	SubmissionCounts map[string]int        `json:"submission_responses"`
 	ReadCounts       map[string]int        `json:"read_responses"`
 	Packets          map[string]uint64     `json:"packets"`
-	NodeCounters     map[string]float64    `json:"node_counters"`
-	NodeMeans        map[string]float64    `json:"node_histogram_means"`
-	Firms            []Firm                `json:"firms"`
-	SlowTransfers    []SlowTransfer        `json:"slowest_transfers"`
-	Timeline         []Second              `json:"timeline"`
-	Blocks           []Block               `json:"blocks"`
+	// NodeCounters and NodeMeans have the validators' metrics, summed, since each one's last start.
+	NodeCounters map[string]float64 `json:"node_counters"`
+	NodeMeans    map[string]float64 `json:"node_histogram_means"`
+	Firms        []Firm             `json:"firms"`
+	// SlowTransfers has at most 100 elements, with their attempts.
+	SlowTransfers []SlowTransfer `json:"slowest_transfers"`
+	Timeline      []Second       `json:"timeline"`
+	Blocks        []Block        `json:"blocks"`
 }
 
 // TransferCounts counts the valid transfers scheduled in the measured window.
@@ -151,14 +153,18 @@ type Fault struct {
 	ResumeMillis   float64           `json:"resume_ms"`
 	// RecoveryMillis is the time from the end until the p99 of each second stays under recoveredP99.
 	RecoveryMillis float64 `json:"recovery_ms"`
-	DrainMillis    float64 `json:"drain_ms"`
-	CatchUpMillis  float64 `json:"catch_up_ms"`
+	// DrainMillis is the time from the end to the last outcome that the fault delayed. A second counts as delayed if its p99
+	// exceeds 1.25 times Latency.UsualP99, and ten others in a row end the search.
+	DrainMillis float64 `json:"drain_ms"`
+	// CatchUpMillis is the time from the end until every target is within 2 blocks of the head.
+	CatchUpMillis float64 `json:"catch_up_ms"`
 	// MaxTransferGap is the longest time after the end without a block that holds transfers.
 	MaxTransferGap float64 `json:"max_transfer_gap_ms"`
 	// LateBlockCount counts the blocks first seen from 1 s after the start to the end.
-	LateBlockCount int               `json:"blocks_after_first_second"`
-	Effects        map[string]uint64 `json:"effects"`
-	targets        []int
+	LateBlockCount int `json:"blocks_after_first_second"`
+	// Effects has counts that show that the fault took place.
+	Effects map[string]uint64 `json:"effects"`
+	targets []int
 }
 
 // Votes counts the signed messages recorded on the wire.
@@ -167,7 +173,7 @@ type Votes struct {
 	FaultyConflicts int `json:"conflicts_of_faulty_validators"`
 }
 
-// Resources is what one validator consumed in the measured window.
+// Resources is what one validator consumed in the measured window: CPU time, memory and disk writes from /proc, and received UDP bytes.
 type Resources struct {
 	CPUCoresMean       float64 `json:"cpu_cores_mean"`
 	CPUCoresMax        float64 `json:"cpu_cores_max"`

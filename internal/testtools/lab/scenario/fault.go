@@ -40,16 +40,16 @@ func (a Action) IsProposal() bool { return a == ActionChangeStake || a == Action
 // Behavior is what the target of ActionByzantine does.
 type Behavior string
 
-// Behaviors.
+// Behaviors, each with what the faulty validator does.
 const (
-	BehaviorEquivocate   Behavior = "equivocate"
-	BehaviorWithholdBody Behavior = "withhold_body"
-	BehaviorLatePriority Behavior = "late_priority"
-	BehaviorInvalidBlock Behavior = "invalid_block"
-	BehaviorInvalidVotes Behavior = "invalid_votes"
-	BehaviorDropRelay    Behavior = "drop_relay"
-	BehaviorFlood        Behavior = "flood"
-	BehaviorCensor       Behavior = "censor"
+	BehaviorEquivocate   Behavior = "equivocate"    // sends conflicting blocks and votes to two halves of its peers
+	BehaviorWithholdBody Behavior = "withhold_body" // sends its priority and serves no body, except to a quarter of its peers in odd rounds
+	BehaviorLatePriority Behavior = "late_priority" // delays its priority and body until the committee's vote
+	BehaviorInvalidBlock Behavior = "invalid_block" // proposes and votes for a block with a wrong field, or a batch that does not exist
+	BehaviorInvalidVotes Behavior = "invalid_votes" // sends votes, quorums and seed shares with invalid signatures
+	BehaviorDropRelay    Behavior = "drop_relay"    // relays and serves no shard, batch, body or quorum
+	BehaviorFlood        Behavior = "flood"         // sends 2,500 useless or damaged messages a second, and five batches of unauthorized transfers
+	BehaviorCensor       Behavior = "censor"        // omits firm 0's transfers as proposer, batcher and relay
 )
 
 // Behaviors lists every behavior.
