@@ -3,6 +3,8 @@ package dataplane
 import (
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const testBaseDelay, testCalmLoad = 600 * time.Millisecond, 3e6
@@ -156,4 +158,12 @@ func TestBaseDelayRisesDuringABacklogOnlyWhileTheCapacityIsUnused(t *testing.T) 
 			t.Errorf("a load of %.0f gave a base delay of %v, expected %v", load, c.getBaseDelay(), expected)
 		}
 	}
+}
+
+func TestSuspectedSiblingsDoNotAddToTheLinkRate(t *testing.T) {
+	const linkRate = 10e6
+	c := newTestCore(8, 4)
+	c.sites.siblings, c.sites.suspects = []protocol.ValidatorID{1, 2, 3}, []protocol.ValidatorID{2, 3}
+	c.Handle(0, Tick{LinkRate: linkRate})
+	requireNear(t, "the link rate of the site", c.capacity.linkRate, 2*linkRate)
 }

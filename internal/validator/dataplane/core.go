@@ -125,8 +125,8 @@ func (c *Core) handleValidators(event ValidatorsChanged) {
 }
 
 func (c *Core) handleTick(event Tick) {
-	// The members of a site share its relaying, and the transport does not count what they pass to each other.
-	c.capacity.setLinkRate(event.LinkRate * float64(1+len(c.sites.siblings)))
+	// The working members of a site share its relaying, and the transport does not count what they pass to each other.
+	c.capacity.setLinkRate(event.LinkRate * float64(max(1+len(c.sites.siblings)-len(c.sites.suspects), 1)))
 	c.recordTimerDelay(event.Delay)
 	if c.now >= c.getMaintenanceTime() {
 		c.maintainParts()
