@@ -177,8 +177,7 @@ func (c *Core) estimateQuorumWait() time.Duration {
 	case c.reception.isOutpaced():
 		return 0
 	case c.now-c.capacity.latestDelayTime < quorumDelayLifetime:
-		quorumDelay := max(c.capacity.latestDelay, c.now-c.window.findOldestRequest())
-		return min(wait, maxWaitFactor*max(quorumDelay-c.capacity.getBaseDelay(), 0))
+		return min(wait, maxWaitFactor*max(c.window.computeQuorumDelay()-c.capacity.getBaseDelay(), 0))
 	}
 	return wait
 }
