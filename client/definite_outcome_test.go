@@ -134,6 +134,7 @@ func TestTransfersSettleWhileLedgerTimeIsAhead(t *testing.T) {
 
 // Each caller repeats its transfers while their outcome is unknown, as docs/api.md says, and then believes the answer.
 func TestNoTransferThatWasReportedAsUnpaidSettles(t *testing.T) {
+	require.SkipInShortMode(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -20,6 +20,7 @@ func expectAtMost[T cmp.Ordered](t *testing.T, name string, actual, limit T) {
 }
 
 func TestConcurrentCallsShareRequests(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for _, test := range []struct {
 		ratePerSecond, maxRequestsPerSecond int
@@ -34,6 +35,7 @@ func TestConcurrentCallsShareRequests(t *testing.T) {
 }
 
 func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		fail       func([]*modelValidator)
@@ -59,6 +61,7 @@ func TestClientLeavesValidatorsThatMakeNoProgress(t *testing.T) {
 }
 
 func TestHedgesSkipValidatorsThatFrozeTogether(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for offset := time.Duration(0); offset < modelRoundInterval; offset += 450 * time.Millisecond {
 		t.Run(fmt.Sprint("at ", offset), func(t *testing.T) {

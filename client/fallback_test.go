@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 // paymentTimeout is the time after which SEPA Instant rejects a payment.
@@ -39,6 +41,7 @@ func checkRegionalOutages(t *testing.T, fail func(*modelValidator, bool), offset
 }
 
 func TestRepeatedRegionalOutagesDelayNoPaymentPastItsTimeout(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for name, fail := range map[string]func(*modelValidator, bool){
 		"cut off":               func(v *modelValidator, isFailed bool) { v.isCutOff = isFailed },

@@ -34,6 +34,7 @@ func (s *slowArchiveFS) Open(path string) (vfs.File, error) {
 }
 
 func TestEveryLongReadCompletesWithASlowArchive(t *testing.T) {
+	require.SkipInShortMode(t)
 	const blockCount, roundTrip = 200, 300 * time.Millisecond
 	spec := devnet.NewSpec(1)
 	spec.Parameters.EpochRounds, spec.Accounts[0].Count = 16, 1+blockCount

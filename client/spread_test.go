@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 // countTransfersByValidator returns the transfers that each validator receives while send runs.
@@ -20,6 +22,7 @@ func (m *model) countTransfersByValidator(send func()) []int {
 }
 
 func TestValidatorCountFollowsTheRate(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	runModelAtInterval(t, 12, 2, shortRoundInterval, func(t *testing.T, m *model) {
 		for _, test := range []struct{ ratePerSecond, validatorCount int }{{800, 1}, {1600, 2}, {5000, 5}, {400, 1}} {
@@ -36,6 +39,7 @@ func TestValidatorCountFollowsTheRate(t *testing.T) {
 }
 
 func TestSpreadOmitsSlowValidators(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for _, ownCount := range []int{2, 12} {
 		t.Run(fmt.Sprint(ownCount, " validators"), func(t *testing.T) {
@@ -51,6 +55,7 @@ func TestSpreadOmitsSlowValidators(t *testing.T) {
 }
 
 func TestFailureOfOneSpreadValidatorRepeatsOnlyItsTransfers(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for name, fail := range map[string]func(*modelValidator){
 		"frozen": func(v *modelValidator) { v.isFrozen = true },

@@ -127,6 +127,7 @@ func TestConnectorsPayOnceThroughCrashesAndAKeyRotation(t *testing.T) {
 }
 
 func TestConnectorPaysAndReturnsOverTLSWithAMemberCredential(t *testing.T) {
+	require.KeepInShortMode(t)
 	t.Parallel()
 	n := &network{shell: newShell(t)}
 	n.checkLogsAtEnd()

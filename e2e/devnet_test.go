@@ -34,6 +34,7 @@ func (n *network) stopUp(signal syscall.Signal) {
 }
 
 func TestDevnetSurvivesKillAndResumesSameLedger(t *testing.T) {
+	require.KeepInShortMode(t)
 	t.Parallel()
 	n := startDevnet(t, 4)
 	var outcomes [4]client.Outcome
@@ -114,6 +115,7 @@ func TestDevnetKeepsUnrelatedFiles(t *testing.T) {
 }
 
 func TestDemoShowsEveryRoundAndVerifies(t *testing.T) {
+	require.KeepInShortMode(t)
 	t.Parallel()
 	s := newShell(t)
 	command := s.buildCommand("devnet demo --round-interval 250ms --json")

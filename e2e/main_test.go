@@ -47,6 +47,7 @@ func TestMain(m *testing.M) {
 // TestEveryCommandHasHelpWithExample also reads the program's sources, which makes go test discard its
 // cached result for this package when they change.
 func TestEveryCommandHasHelpWithExample(t *testing.T) {
+	require.KeepInShortMode(t)
 	require.NoError(t, filepath.WalkDir("../cmd/dovetail", func(path string, _ fs.DirEntry, err error) error {
 		if err == nil {
 			_, err = os.Stat(path)
@@ -100,7 +101,10 @@ type shell struct {
 	environment []string
 }
 
-func newShell(t testing.TB) *shell { return &shell{TB: t, directory: t.TempDir()} }
+func newShell(t testing.TB) *shell {
+	require.SkipInShortMode(t)
+	return &shell{TB: t, directory: t.TempDir()}
+}
 
 func (s *shell) getPath(format string, arguments ...any) string {
 	return filepath.Join(s.directory, fmt.Sprintf(format, arguments...))

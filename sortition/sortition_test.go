@@ -11,6 +11,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -132,6 +133,7 @@ func checkSeatAverage(t *testing.T, seatCount, roundCount int) {
 }
 
 func TestWinsFollowStakeOfLargestAndSmallestFirms(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	// Of 11,000 units the top five of 60 firms hold 40%, and the smallest holds 39.
 	stakes := []uint64{1400, 1000, 800, 700, 500}
@@ -149,6 +151,7 @@ func TestWinsFollowStakeOfLargestAndSmallestFirms(t *testing.T) {
 }
 
 func TestSplittingStakeGainsNothing(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	stakes := []uint64{400, 300}
 	for range 30 {

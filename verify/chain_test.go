@@ -170,6 +170,7 @@ func buildLargeLedger(blockCount int) *chaintest.Ledger {
 }
 
 func TestCertificateOf2000ValidatorsIsUnder12kB(t *testing.T) {
+	require.SkipInShortMode(t)
 	ledger := buildLargeLedger(1)
 	require.NoError(t, newChain(t, ledger).Append(ledger.Records...))
 	if size := len(codec.Encode(&ledger.Records[0].Certificate)); size >= 12_000 {

@@ -30,6 +30,7 @@ func buildYearReceipt(changeCount int) (*protocol.Genesis, *protocol.Receipt) {
 }
 
 func TestReceiptOfAYearOldLedgerIsSmall(t *testing.T) {
+	require.SkipInShortMode(t)
 	genesis, receipt := buildYearReceipt(1)
 	require.NoError(t, verify.VerifyReceipt(genesis, copyThroughJSON(t, receipt), verify.TrustRetiredKeys))
 	byteCount, changeBytes := len(require.Value(json.Marshal(receipt))), len(require.Value(json.Marshal(receipt.Changes)))

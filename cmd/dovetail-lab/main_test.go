@@ -49,6 +49,7 @@ func execute(t *testing.T, arguments ...string) (status int, output string) {
 }
 
 func TestCheckRepeatsTheReportOfRun(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	directory := t.TempDir()
 	status, runOutput := execute(t, "run", writeScenario(t, labtest.NewScenario(t, 1)), "--history-directory", directory, "--data-directory", t.TempDir())
@@ -94,6 +95,7 @@ func listChildren(pid int) (children []string) {
 }
 
 func TestSignalLeavesNoProcessAndNoData(t *testing.T) {
+	require.SkipInShortMode(t)
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()

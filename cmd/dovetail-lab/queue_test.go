@@ -32,6 +32,7 @@ func TestQueueTimetableLeavesSpareHostsIdle(t *testing.T) {
 }
 
 func TestQueueChecksARunOnTheCollector(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	const maxArchiveBytes = 1e6
 	path, addresses, outputDirectory := writeScenario(t, labtest.NewScenario(t, 1)), labtest.NewLoopbackHosts(3), t.TempDir()

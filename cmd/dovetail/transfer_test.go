@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/cli"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -45,6 +46,7 @@ func (f *paymentFixture) publishEncryptionKey(firm protocol.FirmID, name string)
 }
 
 func newFixtureWithoutEncryption(t *testing.T) *paymentFixture {
+	require.SkipInShortMode(t)
 	f := &paymentFixture{t: t, directory: t.TempDir()}
 	reservation, err := devnet.ReserveAddresses(1)
 	f.check(err)
@@ -126,6 +128,7 @@ func (f *paymentFixture) getSpentAmount() protocol.Amount {
 }
 
 func TestPaymentCommands(t *testing.T) {
+	require.KeepInShortMode(t)
 	f := newPaymentFixture(t)
 	const id, send = "6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa", "transfer send --from F0-1 --to F1-1 --currency USD "
 	f.expect(send+"--amount 1250 --dry-run", 0, "12.50 USD")

@@ -34,6 +34,7 @@ func TestStatusOfOnePaymentIsNotGivenForAnother(t *testing.T) {
 }
 
 func TestReturnFindsTheOriginalOfItsMessage(t *testing.T) {
+	require.KeepInShortMode(t)
 	runFixture(t, func(f *fixture) {
 		payer, payee := f.newConnector(0), f.newConnector(1)
 		first := editMessage(buildCreditTransfer(buildTransactionWithoutUETR(1, "5")), "E1", "NOTPROVIDED")

@@ -74,6 +74,7 @@ func TestCreditTransferGetsItsReasonCode(t *testing.T) {
 }
 
 func TestResentMessageIsPaidOnce(t *testing.T) {
+	require.KeepInShortMode(t)
 	runFixture(t, func(f *fixture) {
 		message := buildCreditTransfer(buildTransaction(1, "5"))
 		f.newConnector(0).requireStatuses(message, "ACSC")

@@ -36,6 +36,7 @@ func buildBatch(count int, amount string) string {
 }
 
 func TestRetryReturnsTheFirstOutcome(t *testing.T) {
+	require.KeepInShortMode(t)
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
 		payer.requireResponse("/v1/payments/a%2Fb", "", http.StatusNotFound)
@@ -86,6 +87,7 @@ func (s *slowSigner) Sign(random io.Reader, digest []byte, options crypto.Signer
 }
 
 func TestTwoConnectorsPayOnceAndAgree(t *testing.T) {
+	require.KeepInShortMode(t)
 	runFixture(t, func(f *fixture) {
 		const paymentCount = 1500
 		var responses [2]*httptest.ResponseRecorder
@@ -129,6 +131,7 @@ func TestPaymentsShareASignatureWithin20Milliseconds(t *testing.T) {
 }
 
 func TestInvalidRequestsPayNothing(t *testing.T) {
+	require.KeepInShortMode(t)
 	runFixture(t, func(f *fixture) {
 		payer, valid := f.newConnector(0), buildPayment("key", "F1-1", `"1"`)
 		for _, amount := range []string{`"1.001"`, `"0"`, `"-1"`, `"1,000"`, `1e3`, `"1 "`, `null`, `["1"]`, `"92233720368547758.08"`} {
@@ -165,6 +168,7 @@ func TestFaultOfTheConnectorIsNoOutcome(t *testing.T) {
 }
 
 func TestCallersNeedAToken(t *testing.T) {
+	require.KeepInShortMode(t)
 	runFixture(t, func(f *fixture) {
 		payer := f.newConnector(0)
 		for _, authorization := range []string{"", "Bearer", "Bearer ", "Bearer " + testToken[1:], "Basic " + testToken} {

@@ -135,6 +135,7 @@ func TestReservationNeedsValidTerms(t *testing.T) {
 }
 
 func TestHashLockNeedsItsPreimage(t *testing.T) {
+	require.KeepInShortMode(t)
 	runFixture(t, func(f *fixture) {
 		payer, payee, preimage := f.newConnector(0), f.newConnector(1), protocol.Preimage{1}
 		lock := fmt.Sprintf(`"hash_lock":"%s"`, protocol.ComputeHashLock(preimage))

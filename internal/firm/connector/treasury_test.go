@@ -75,6 +75,7 @@ func buildGroup(key, secondAmount string, expiry time.Time, approvals ...string)
 }
 
 func TestGroupSettlesWholeAndOnce(t *testing.T) {
+	require.KeepInShortMode(t)
 	runFixture(t, func(f *fixture) {
 		sender, approver, expiry := f.newConnector(0), f.newConnector(1), time.Now().Add(time.Minute)
 		approve := func(key, amount string) string {

@@ -135,6 +135,7 @@ func TestWaitCountsFromALateMarker(t *testing.T) {
 }
 
 func TestNoRowOfOverlappingVersionsIsPaidTwice(t *testing.T) {
+	require.SkipInShortMode(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

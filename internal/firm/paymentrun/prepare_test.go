@@ -15,6 +15,7 @@ import (
 )
 
 func TestPrepareRefusesTheNextPayrollUnderTheSameUUIDs(t *testing.T) {
+	require.SkipInShortMode(t)
 	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
 		payFile := func(rowCount int) error {
 			text := "id,from,to,currency,amount_minor\n"

@@ -5,10 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
 )
 
 func TestRejectedRowsDoNotExhaustTheSearch(t *testing.T) {
+	require.SkipInShortMode(t)
 	formatRows := func(debit string, first, last int) string {
 		var text strings.Builder
 		for amount := first; amount <= last; amount++ {

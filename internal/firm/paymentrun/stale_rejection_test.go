@@ -17,6 +17,7 @@ func (h hostRouter) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestValidatorThatIsCutOffDoesNotMakeARetriedRowRejected(t *testing.T) {
+	require.SkipInShortMode(t)
 	const text = "id," + testHeader + "6f1c2a9e-0b7d-4c55-9a31-5d2e8c47f0aa,F0-1,F0-7,USD,100000001\n"
 	for expected, urls := range map[client.TransferStatus][]string{
 		client.StatusSettled: {"http://127.0.0.1:3", "http://127.0.0.1:0"},

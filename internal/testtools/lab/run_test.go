@@ -51,6 +51,7 @@ func checkHistories(t *testing.T, directory string) *report.Report {
 
 func runScenario(t *testing.T, s *scenario.Scenario, options lab.Options) *report.Report {
 	t.Helper()
+	require.SkipInShortMode(t)
 	if _, err := lab.Run(t.Context(), s, options); err != nil {
 		t.Fatal(err)
 	}
@@ -120,6 +121,7 @@ func TestFaultyValidators(t *testing.T) {
 
 // Two hosts run their validators and clients as separate commands, and one of them restarts both.
 func TestSeparateHostsWithARestart(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	s, shared := labtest.NewScenario(t, 4), labtest.NewOptions(t)
 	host := fmt.Sprintf("127.%d.%d.2", 1+rand.IntN(254), rand.IntN(256))
@@ -269,6 +271,7 @@ func TestClientsUseOtherHostsAndReplaySurvivesALostHistory(t *testing.T) {
 }
 
 func runOnAllHosts(t *testing.T, s *scenario.Scenario, shared lab.Options) {
+	require.SkipInShortMode(t)
 	var group sync.WaitGroup
 	for hostIndex := range shared.Topology.Hosts {
 		options := shared

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -87,6 +88,7 @@ func TestIntervalHoldsWithThirtyPercentOfStakeDead(t *testing.T) {
 }
 
 func TestKillingRevealedProposerLeavesNoGap(t *testing.T) {
+	require.KeepInShortMode(t)
 	t.Parallel()
 	scenario := NewScenario(3, 32, JitterLinks)
 	scenario.HealAt = time.Minute
@@ -139,6 +141,7 @@ func TestLedgerResumesAfterLongPartitionOfFortyPercent(t *testing.T) {
 }
 
 func TestLedgerResumesAfterWholeClusterPowerLoss(t *testing.T) {
+	require.KeepInShortMode(t)
 	t.Parallel()
 	for offset := time.Duration(0); offset < 2*time.Second; offset += 170 * millisecond {
 		scenario := NewScenario(6, 16, JitterLinks)
@@ -199,6 +202,7 @@ func TestPastAndFutureTimestampsMoveNeitherTimeNorSchedule(t *testing.T) {
 // A validator restarts just after each kind of vote, while an equivocator offers conflicting proposals and
 // lost votes keep the round open.
 func TestRestartAfterEachVoteNeverSignsTwice(t *testing.T) {
+	require.KeepInShortMode(t)
 	t.Parallel()
 	kinds := []consensus.Kind{consensus.KindPriority, consensus.KindCommitteeVote, consensus.KindPrepareVote, consensus.KindCommitVote, consensus.KindTimeoutVote}
 	for _, kind := range kinds {
@@ -223,6 +227,7 @@ func TestRestartAfterEachVoteNeverSignsTwice(t *testing.T) {
 }
 
 func TestEmptyDisksHaltLedgerUntilRecoveryCommand(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	scenario := NewScenario(11, 10, WANLinks)
 	wiped := scenario.SelectStake(0, 0.45)
@@ -297,6 +302,7 @@ func TestProposerFrequencyFollowsStake(t *testing.T) {
 
 // With a third of stake or more, twins can fork the ledger. The checker must notice.
 func TestCheckerReportsForkBeyondFaultBound(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	scenario := NewScenario(15, 4, WANLinks)
 	scenario.Stakes[0], scenario.HealAt = []uint64{1, 1, 1, 1}, time.Minute

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 var (
@@ -24,6 +26,7 @@ func TestRandomScenarios(t *testing.T) { runSeeds(t, GenerateScenario) }
 func TestRandomStalls(t *testing.T) { runSeeds(t, GenerateStallScenario) }
 
 func runSeeds(t *testing.T, generateScenario func(seed uint64, validatorCount int) Scenario) {
+	require.SkipInShortMode(t)
 	var offset, failureCount, blockCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -74,6 +77,7 @@ func TestRandomScenarioWithManyValidators(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	traces := make(map[uint64]bool)
 	for seed := uint64(1); seed <= 20; seed++ {
@@ -90,6 +94,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 func runScenario(t *testing.T, scenario Scenario) Result {
 	t.Helper()
+	require.SkipInShortMode(t)
 	result := Run(scenario)
 	if result.Violation != nil {
 		t.Fatalf("seed %d: %v", scenario.Seed, result.Violation)

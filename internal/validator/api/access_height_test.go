@@ -48,6 +48,7 @@ func TestHistoryProofOfTheHeadIsMarkedStale(t *testing.T) {
 }
 
 func TestSlowClockDoesNotMakeACursorUnknown(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	arrivals := make(chan struct{}, 1)
 	f := newFixture(t, func(config *Config) {

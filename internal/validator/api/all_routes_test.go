@@ -124,6 +124,7 @@ func TestNoRouteShowsTheHeadOrAnAbsenceBeforeTheReadFence(t *testing.T) {
 }
 
 func TestNoRouteAnswersAKeyThatIsRevokedAfterItsRequestWasAdmitted(t *testing.T) {
+	require.SkipInShortMode(t)
 	for index, listed := range listRoutes() {
 		if listed.isPublic {
 			continue

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 func TestRetryOfABadCursorIsRefusedForGoodWithLongRounds(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	f := newFixture(t, func(config *Config) { config.WallClock = func() time.Time { return time.UnixMilli(int64(startTime)) } })
 	const path = "/v1/firms/1/feed?cursor=60"
@@ -22,6 +24,7 @@ func TestRetryOfABadCursorIsRefusedForGoodWithLongRounds(t *testing.T) {
 }
 
 func TestRefusedCursorStaysRefused(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	arrivals := make(chan struct{}, 1)
 	f := newFixture(t, func(config *Config) {

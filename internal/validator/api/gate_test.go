@@ -106,6 +106,7 @@ func TestEventSourceGetsRetryableErrorsAsEvents(t *testing.T) {
 }
 
 func TestFeedRefusesACursorBeyondItsEnd(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	// Blocks 1 to 3 are proposed before each request, and later ones after it.
 	arrivals := make(chan struct{}, 1)

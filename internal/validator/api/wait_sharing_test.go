@@ -82,6 +82,7 @@ func startUntilOneEnds(start func(firm int) (client.Code, bool), firm int) clien
 }
 
 func TestLongPollsShareTheMemoryAndLoseNoConnection(t *testing.T) {
+	require.SkipInShortMode(t)
 	for name, test := range map[string]struct {
 		start           func(*longPollTest, int) (client.Code, bool)
 		interruptedCode client.Code

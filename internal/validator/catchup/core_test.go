@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -63,6 +64,7 @@ func checkLatency(t *testing.T, s *simulation, l *link, maxMedian time.Duration)
 }
 
 func TestLaggingValidatorGainsWithoutFillingItsLink(t *testing.T) {
+	require.SkipInShortMode(t)
 	for _, testCase := range []struct {
 		name               string
 		edit               func(*simulationConfig)
@@ -103,6 +105,7 @@ func TestLaggingValidatorGainsWithoutFillingItsLink(t *testing.T) {
 var siteConfig = editConfig(func(c *simulationConfig) { c.nodeCount, c.firmSize, c.firmMegabits = 48, 8, 240 })
 
 func TestFirmFetchesHistoryOverItsLinkOnce(t *testing.T) {
+	require.SkipInShortMode(t)
 	for _, testCase := range []struct {
 		name                    string
 		laggingCount, deadCount int
@@ -132,6 +135,7 @@ func TestFirmFetchesHistoryOverItsLinkOnce(t *testing.T) {
 }
 
 func TestFaultySiblingDoesNotHoldBackCatchUp(t *testing.T) {
+	require.SkipInShortMode(t)
 	for name, injectFault := range map[string]func(*simulation) (laggingCount int){
 		"slow holder": func(s *simulation) int { s.nodes[7].uplink.bytesPerSecond = 8 * megabit; return 7 },
 		"slow owner": func(s *simulation) int {

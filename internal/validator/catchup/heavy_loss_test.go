@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 func TestCatchUpProgressesUnderHeavyLoss(t *testing.T) {
+	require.SkipInShortMode(t)
 	const duration = 2 * time.Minute
 	for _, testCase := range []struct {
 		lossRate, megabits float64

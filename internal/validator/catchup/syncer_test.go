@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -134,6 +135,7 @@ func (f *syncFixture) waitUntilCaughtUp(t *testing.T) time.Duration {
 }
 
 func TestCatchUpRate(t *testing.T) {
+	require.SkipInShortMode(t)
 	history := newChain(t, slices.Repeat([]int{100}, 25), 40_000)
 	limitRate := func(conditions transporttest.Conditions, megabitsPerSecond int) transporttest.Conditions {
 		conditions.BytesPerSecond = megabitsPerSecond * 1_000_000 / 8

@@ -206,6 +206,7 @@ func countBytes(t *testing.T, disk *memfs.FS, prefix string) (byteCount int) {
 }
 
 func TestArchivedHistoryGivesTheSameAnswers(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	h := newLongHistory(t)
 	expected, shared, f := describeHistory(t, h.fixture), memfs.New(), h.openEmpty()
@@ -253,6 +254,7 @@ func TestDirectoryOfStorageVersion2IsArchived(t *testing.T) {
 }
 
 func TestPowerLossAtEachStepOfAnUploadLosesNothing(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	h := newVariedHistory(t)
 	expected, f, random := describeAnswers(t, h.fixture), h.openCopy(), rand.New(rand.NewPCG(5, 5))

@@ -187,6 +187,7 @@ func checkBlocks(f *fixture, blocks []testBlock) error {
 }
 
 func TestPowerLossAtEveryOperationKeepsAcknowledgedData(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	s := runCrashScenario(t, func(disk *memfs.FS) []*memfs.FS {
@@ -207,6 +208,7 @@ func TestPowerLossAtEveryOperationKeepsAcknowledgedData(t *testing.T) {
 
 // A killed process leaves unsynced writes in the page cache. What its successor shows must survive a power loss.
 func TestPowerLossAfterKillKeepsWhatTheRestartShowed(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(2, 2))
 	s := runCrashScenario(t, func(disk *memfs.FS) []*memfs.FS { return []*memfs.FS{disk.Kill()} })

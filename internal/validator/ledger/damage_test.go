@@ -59,6 +59,7 @@ func scrubAll(f *fixture) {
 }
 
 func TestLastRecordTruncatedAtEveryOffsetRecoversUnaided(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	f := newFixture(t, largeLimits)
 	blocks := []testBlock{f.commitBatches(f.BuildRandomBatch(2, 0))}
@@ -86,6 +87,7 @@ func TestLastRecordTruncatedAtEveryOffsetRecoversUnaided(t *testing.T) {
 }
 
 func TestCorruptSyncedRecordIsNeverTheEndOfTheLog(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	f := newFixture(t, largeLimits)
 	var blocks []testBlock
@@ -129,6 +131,7 @@ func TestBlockThatOnlyARestartShowedIsNotTakenForTorn(t *testing.T) {
 }
 
 func TestRandomDamageIsNeverServedAndIsRepaired(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	f := newFixture(t, smallLimits)
 	blocks := f.commitRandomBlocks(14)
@@ -225,6 +228,7 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 }
 
 func TestDamagedIndexIsRebuilt(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	f := newFixture(t, smallLimits)
 	blocks := append([]testBlock{f.commitBatches(f.BuildBatch(f.BuildValidRotation(1)))}, f.commitRandomBlocks(16)...)
@@ -259,6 +263,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 }
 
 func TestPowerLossDuringRebuildRecovers(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	f := newFixture(t, smallLimits)
 	blocks := f.commitRandomBlocks(7)
@@ -282,6 +287,7 @@ func TestPowerLossDuringRebuildRecovers(t *testing.T) {
 }
 
 func TestDamagedVoteRecordGivesTheEmptyStateAndNeverAnOlderVote(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	f := newFixture(t, largeLimits)
 	for number := 1; number <= 3; number++ {

@@ -272,6 +272,7 @@ func TestInterleavedFaultsWithArchiveRestoresAndPowerLossesLoseNoBlock(t *testin
 }
 
 func runHistorySeeds(t *testing.T, hasArchiveEvents bool) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for seed := *firstHistorySeed; seed < *firstHistorySeed+*historySeedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

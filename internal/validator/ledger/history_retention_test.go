@@ -136,6 +136,7 @@ func TestSegmentThatNoPeerHasBlocksNeitherOthersNorArchiving(t *testing.T) {
 
 // Release 0.3 frees the rows at the sync. An index rebuild loses them too.
 func TestRowsThatNoValidatorHasAreDerivedFromTheLog(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for _, lostPath := range []string{retainedPath, restartPointPath} {
 		synctest.Test(t, func(t *testing.T) {
@@ -230,6 +231,7 @@ func TestMissingChildrenOfASummaryAreRepairedWithoutBackoff(t *testing.T) {
 }
 
 func TestSyncWithoutAnArchiveFreesTheLogAsItIsCopied(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h := newLongHistory(t)
@@ -252,6 +254,7 @@ func TestSyncWithoutAnArchiveFreesTheLogAsItIsCopied(t *testing.T) {
 }
 
 func TestBlocksOfStorageVersion2AreServedAfterASync(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	for _, lostPaths := range [][]string{nil, {retainedPath}} {
 		h := newLongHistory(t)
@@ -269,6 +272,7 @@ func TestBlocksOfStorageVersion2AreServedAfterASync(t *testing.T) {
 }
 
 func TestLostOrOutdatedFloorFileGivesNoWrongAnswer(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	h := newLongHistory(t)
 	expected := describeHistory(t, h.fixture)

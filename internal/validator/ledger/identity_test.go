@@ -92,6 +92,7 @@ func (s *storedDirectory) openAndCompare(t *testing.T, disk *memfs.FS, occasion 
 }
 
 func TestMigrationSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	stored, random := loadStoredDirectory(t), rand.New(rand.NewPCG(3, 3))
 	disk := stored.disk.Kill()
@@ -134,6 +135,7 @@ func TestDirectoryOfAnotherGenesisIsNotMigrated(t *testing.T) {
 // Release 0.2 wrote testdata/storage-version-2.zip, so it must never be regenerated. It has newVariedHistory, partly executed
 // and partly imported from a checkpoint, and that commit's describeAnswers.
 func TestDirectoryOfStorageVersion2OpensWholeAfterAPowerLossAtEveryOperation(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	stored, random := loadDirectoryOfVersion(t, 2), rand.New(rand.NewPCG(4, 4))
 	openAndCompare := func(disk *memfs.FS, occasion string) {

@@ -190,6 +190,7 @@ func (h *variedHistory) requireSameLedger(t *testing.T, f *fixture, expected, oc
 }
 
 func TestImportFromEveryHeightGivesTheExecutedLedger(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	h := newVariedHistory(t)
 	expected := describeAnswers(t, h.fixture)
@@ -246,6 +247,7 @@ func TestMissingHistoryIsUnavailableAndPaysOnce(t *testing.T) {
 }
 
 func TestSyncSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	h, disk, random := newVariedHistory(t), memfs.New(), rand.New(rand.NewPCG(5, 5))
 	expected, f := describeAnswers(t, h.fixture), h.openDisk(disk)

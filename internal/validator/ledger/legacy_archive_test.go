@@ -133,6 +133,7 @@ func TestDamagedLegacySegmentIsRepairedUnderAnotherName(t *testing.T) {
 
 // A sibling that runs release 0.4 on the other side of a fork replaces legacy objects, after a copy of each segment to forks/.
 func TestLegacyObjectsOfAnotherHistoryAreNeverRead(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	summary, segment := history.ObjectID{Level: 1}, history.ObjectID{Number: 5}
 	for name, test := range map[string]struct {

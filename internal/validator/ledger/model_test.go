@@ -413,6 +413,7 @@ func runModelTest(t *testing.T, seed uint64, limits limits, stepCount int) (*fix
 }
 
 func TestLedgerMatchesModel(t *testing.T) {
+	require.SkipInShortMode(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			t.Parallel()

@@ -109,6 +109,7 @@ func TestObjectWhoseNameFailedItsSyncSurvivesAPowerLoss(t *testing.T) {
 }
 
 func TestRowReplayContinuesAfterAPowerLoss(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h, random := newLongHistory(t), rand.New(rand.NewPCG(8, 8))

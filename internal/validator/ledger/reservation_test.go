@@ -107,6 +107,7 @@ func TestPendingTransfersFollowTheModelThroughRestartsRebuildsSyncsAndArchives(t
 }
 
 func TestMessagesFollowTheModelThroughRestartsRebuildsSyncsAndArchives(t *testing.T) {
+	require.SkipInShortMode(t)
 	runPendingModelWithRecoveries(t, true)
 }
 

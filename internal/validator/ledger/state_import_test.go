@@ -33,6 +33,7 @@ func (h *variedHistory) completeFromPeer(t *testing.T, f *fixture, expected, occ
 }
 
 func TestStateImportGivesTheExecutedLedger(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	h := newLongHistory(t)
 	expected := describeHistory(t, h.fixture)
@@ -82,6 +83,7 @@ func TestImportedStatePaysOnceAndItsHistoryIsUnavailable(t *testing.T) {
 }
 
 func TestStateImportSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	h, random := newLongHistory(t), rand.New(rand.NewPCG(7, 7))
 	expected, f := describeHistory(t, h.fixture), h.openEmpty()
@@ -113,6 +115,7 @@ func TestStateImportSurvivesAKillOrPowerLossAtEveryOperation(t *testing.T) {
 }
 
 func TestWrongValueThatNoRecentBlockUsesIsFoundAndRepaired(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	h := newLongHistory(t)
 	expected := describeHistory(t, h.fixture)

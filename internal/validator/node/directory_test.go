@@ -70,6 +70,7 @@ func TestDataDirectoryOfLaterReleaseIsRefused(t *testing.T) {
 }
 
 func TestIndexDamageWhileRunningIsRebuiltWithoutAnExit(t *testing.T) {
+	require.KeepInShortMode(t)
 	config, network := writeValidator(t, 1)
 	require.NoError(t, Init(config, network.Genesis))
 	var address atomic.Value

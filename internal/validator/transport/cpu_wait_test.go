@@ -7,11 +7,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
 )
 
 // The sender and its peers each wait for a core half of the time, from the start, on a link that carries eight times the load.
 func TestCPUWaitsDoNotLowerTheSendingRate(t *testing.T) {
+	require.SkipInShortMode(t)
 	for _, maxWait := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 600 * time.Millisecond} {
 		t.Run(fmt.Sprint(maxWait), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -72,6 +73,7 @@ func newJitteryLink(megabytes int, isInOrder bool) transporttest.Conditions {
 }
 
 func TestSendingRateFollowsTheLinkAndKeepsVotesAhead(t *testing.T) {
+	require.SkipInShortMode(t)
 	for _, testCase := range []struct {
 		name                                string
 		conditions                          transporttest.Conditions
@@ -111,6 +113,7 @@ func TestSendingRateFollowsTheLinkAndKeepsVotesAhead(t *testing.T) {
 
 // About 1 run in 50 misses these rates. See journal/measurements/loosened-tests.md.
 func TestMedianSendingRateUnderJitter(t *testing.T) {
+	require.SkipInShortMode(t)
 	for name, testCase := range map[string]struct {
 		conditions                                     transporttest.Conditions
 		peerCount, offeredMegabytes, expectedMegabytes int
@@ -149,6 +152,7 @@ func TestRateIsKnownBeforeTheFirstBacklog(t *testing.T) {
 }
 
 func TestSendingRateAfterAChange(t *testing.T) {
+	require.SkipInShortMode(t)
 	base := transporttest.Conditions{Delay: 40 * time.Millisecond, Jitter: 10 * time.Millisecond, SendBytesPerSecond: 40 * megabyte}
 	for _, testCase := range []struct {
 		name   string

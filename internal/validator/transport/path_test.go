@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -106,6 +107,7 @@ func TestChecksAfterAnOutageReduceNoPathBehindAShortQueue(t *testing.T) {
 }
 
 func TestReducedPathsOfManyPeersAreFoundInSeconds(t *testing.T) {
+	require.SkipInShortMode(t)
 	synctest.Test(t, func(t *testing.T) {
 		const peerCount = 400
 		network := transporttest.NewNetwork(wanConditions)

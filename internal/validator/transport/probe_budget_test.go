@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -53,6 +54,7 @@ func newMesh(t *testing.T, network *transporttest.Network, count int, delay *ato
 }
 
 func TestOverloadedLinkCausesBoundedControlTraffic(t *testing.T) {
+	require.SkipInShortMode(t)
 	const shardBytes, measuredSeconds, maxPacketsPerSecond = 1000, 30, 600
 	for _, link := range []struct {
 		lossRate   float64
@@ -106,6 +108,7 @@ func TestOverloadedLinkCausesBoundedControlTraffic(t *testing.T) {
 }
 
 func TestSlowRoundTripStaysKnownAmongManyPeers(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := transporttest.NewNetwork(wanConditions)

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -40,6 +41,7 @@ func newStar(t *testing.T, network *transporttest.Network, count int) (hub *tran
 }
 
 func TestVerdictOnAQuorumDoesNotSlowWithPeerCount(t *testing.T) {
+	require.SkipInShortMode(t)
 	for _, count := range []int{6, 2000} {
 		for name, isDropped := range map[string]func(from, to int) bool{
 			"cut off":           func(int, int) bool { return true },
@@ -65,6 +67,7 @@ func TestVerdictOnAQuorumDoesNotSlowWithPeerCount(t *testing.T) {
 
 // The first partitions use up the peers' token buckets, so only sweeps can find the later ones.
 func TestVerdictOnAQuorumFollowsAFlappingPartition(t *testing.T) {
+	require.SkipInShortMode(t)
 	const count, partitionCount = 2000, 4
 	for _, cutCount := range []int{count * 45 / 100, count} {
 		t.Run(fmt.Sprint(cutCount, " peers"), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/history"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/labtest"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/lab/workload"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -216,6 +217,7 @@ func checkAltered(t *testing.T, path string, original *checker.Checker, inject f
 }
 
 func TestEachRuleFailsOnItsDefect(t *testing.T) {
+	require.SkipInShortMode(t)
 	path, err := lab.Run(t.Context(), labtest.NewScenario(t, 2), labtest.NewOptions(t))
 	if err != nil {
 		t.Fatal(err)

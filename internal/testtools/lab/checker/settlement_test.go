@@ -94,6 +94,7 @@ var settlementDefects = []struct {
 }
 
 func TestEachSettlementRuleFailsOnItsDefect(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	s := labtest.NewScenario(t, 3,
 		scenario.Fault{At: 0, Action: scenario.ActionChangeStake, Target: scenario.Target{Firms: []int{0}}, Factor: 2},

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 var searchesOldDisk = flag.Bool("old-disk", false, "also search 3 heights with a restored disk, which has 8.6 million states")
 
 func TestEveryStateIsSafe(t *testing.T) {
+	require.SkipInShortMode(t)
 	configs := []Config{{HeightCount: 1, PeriodCount: 3}, {HeightCount: 2, PeriodCount: 2}, {HeightCount: 4, PeriodCount: 1}, {HeightCount: 2, PeriodCount: 1, HasOldDisk: true},
 		{HeightCount: 2, PeriodCount: 2, HasEmptyDisk: true}}
 	if *searchesOldDisk {
@@ -28,6 +31,7 @@ func TestEveryStateIsSafe(t *testing.T) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
+	require.SkipInShortMode(t)
 	for config, expected := range map[Config]string{
 		{HeightCount: 2, PeriodCount: 2, Mutation: CommitOnPreparedParent}:            "whose parent is not certified",
 		{HeightCount: 2, PeriodCount: 2, Mutation: NoParentInDigest}:                  "on another parent verifies as a lock",

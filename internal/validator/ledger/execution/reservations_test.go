@@ -16,6 +16,7 @@ import (
 var payer, payee = ledgertest.NewAccount(1, 0), ledgertest.NewAccount(2, 0)
 
 func TestPendingTransfersFollowTheModel(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	resultCounts, offsetCount := make(map[protocol.Result]int), 0
 	for seed := range uint64(54) {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
@@ -70,6 +71,7 @@ func (s *faultyState) ReadAccountAmounts(kind execution.AccountAmount, accounts 
 }
 
 func TestEveryFailedReadOfTheStateTableFailsTheExecution(t *testing.T) {
+	require.SkipInShortMode(t)
 	t.Parallel()
 	f := &faultingFixture{newFixture(t)}
 	f.Builder = ledgertest.NewBuilder(t, ledgertest.GetNetwork(), f)

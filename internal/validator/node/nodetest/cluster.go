@@ -86,6 +86,7 @@ func runCluster(
 	t *testing.T, spec devnet.Spec, sites map[protocol.ValidatorID]string,
 	configure func(protocol.ValidatorID, *node.Options), test func(*testing.T, *Cluster),
 ) {
+	require.SkipInShortMode(t)
 	validatorCount := len(spec.Validators)
 	spec.Seed = 1
 	for index := range spec.Validators {
