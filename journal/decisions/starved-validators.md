@@ -72,3 +72,25 @@ A validator whose delay is in its socket does not count as outpaced.
 
 With 120 validators on a host that is 83% busy, the p99 is usual again 35 s after a restart of a tenth of the stake or a halt of 6 s. At 92% it is still 20 s then, after the halt.
 In the timeline of the restart, rounds follow each other at full CPU use throughout, and the data plane's queues hold under 150 KB.
+
+## A site that has fallen behind
+
+On 24 hosts and in `national-2000`, a starved gateway applied one or two blocks a second for 10 s, while catch-up used a seventh of a core. So it mostly waited, for downloads of 1 to 2 MB/s. Counters in a reproduction showed three causes:
+
+1. It penalized honest senders as overrunning, because broadcasts were stuck behind its own site's losses. For 3 to 24 s it then refused their batches, did not pass them to its siblings, and had to fetch them all.
+2. It did not count as outpaced while the blocks that it reached were older than its queue. So it verified the signatures of certified batches, and shed broadcasts behind that queue.
+3. Catch-up took the wait for a core for a queue on the link, and shrank its window to the minimum of 32 KiB.
+
+A validator that is behind or outpaced now gives no penalty for stuck broadcasts. It is also outpaced if a batch waits 0.4 s while it is two blocks behind, and its catch-up windows then keep their third of the link's rate. A block's batches are stored in parallel.
+
+36 real validators carried 10,000 transfers/s on a busy host, and one site of six was confined to one core for 16 s. One run each.
+
+| | The site applies a block after, mean | Refused; shed shards | Fetched from other firms; from siblings |
+| --- | --- | --- | --- |
+| Before, in an earlier run | 2.2 to 3.0 s | 33,592; 4,929 | 47; 147 MB |
+| Before | 3.7 to 4.1 s | 93,001; 5,838 | 67; 224 MB |
+| After | 2.3 to 2.6 s | 0; 0 | 48; 68 MB |
+
+The window alone, in `TestOutpacedSiteCatchesUpAlthoughItsDelayVaries`: 10 s, against no end within 100 s. The first two changes alone, in the simulator with a host at 65% steal time, removed 11,521 and 32,218 refused shards on two of three seeds, and left the p99 as it was.
+
+The check of a downloaded certificate's committee seats stays, at 4 to 5% of such a validator's CPU time. It serves that certificate to clients and auditors, who verify all of it, and following costs the same checks.

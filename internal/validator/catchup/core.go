@@ -53,6 +53,8 @@ type Config struct {
 	GetLinkRate func() int
 	// GetSlowRoundTrip, unless nil, is transport.Transport.GetSlowRoundTrip.
 	GetSlowRoundTrip func() time.Duration
+	// IsOutpaced, unless nil, reports that this validator has too little CPU time to follow the ledger.
+	IsOutpaced func() bool
 }
 
 // Statistics are a Core's gauges and cumulative counters.

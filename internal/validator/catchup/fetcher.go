@@ -36,11 +36,12 @@ type ServeFunc = func(key []byte) []byte
 
 // Fetcher runs a Core on the transport's Fetch channel. It is safe for concurrent use.
 type Fetcher struct {
-	messenger transport.Messenger
-	origin    time.Time
-	closed    chan struct{}
-	workers   sync.WaitGroup
-	lastFetch atomic.Uint64
+	messenger  transport.Messenger
+	origin     time.Time
+	closed     chan struct{}
+	workers    sync.WaitGroup
+	lastFetch  atomic.Uint64
+	isOutpaced atomic.Bool
 
 	// firmsMutex orders the FirmsChanged events, which combine firms and distant.
 	firmsMutex sync.Mutex
@@ -68,7 +69,7 @@ func NewFetcher(messenger transport.Messenger) *Fetcher {
 	f.core = NewCore(Config{
 		Host: host{f}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), MaxReads: max(runtime.GOMAXPROCS(0)/coresPerRead, minReads),
 		GetBroadcastBytes: func() int { return messenger.GetQueuedBytes(transport.Data) }, GetLinkRate: messenger.GetSendRate,
-		GetSlowRoundTrip: messenger.GetSlowRoundTrip,
+		GetSlowRoundTrip: messenger.GetSlowRoundTrip, IsOutpaced: f.isOutpaced.Load,
 	})
 	f.timer = time.AfterFunc(time.Hour, func() { f.handleEvent(TimerExpired{}) })
 	f.timer.Stop()
@@ -127,6 +128,9 @@ func (f *Fetcher) publishFirms() {
 	firms.Siblings = slices.DeleteFunc(slices.Clone(firms.Siblings), func(id protocol.ValidatorID) bool { return slices.Contains(f.distant, id) })
 	f.handleEvent(firms)
 }
+
+// SetOutpaced gives the value of Config.IsOutpaced. It takes no lock.
+func (f *Fetcher) SetOutpaced(isOutpaced bool) { f.isOutpaced.Store(isOutpaced) }
 
 // GetStatistics returns the current gauges and counters.
 func (f *Fetcher) GetStatistics() Statistics {

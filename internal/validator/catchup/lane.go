@@ -121,15 +121,25 @@ func (c *Core) getLinkState(l *lane) linkState {
 
 // sendRequests fills the windows. A fetch of history can move from either of its lanes to the other.
 func (c *Core) sendRequests() {
-	if window := &c.pendingLane.window; c.pendingLane.hasWaitingRequests() {
-		window.limitBytes = max(window.limitBytes, int(linkShare*float64(c.getLinkState(c.pendingLane).rate)*window.roundTrip.Seconds()))
-		window.usedAt = c.now
+	if c.pendingLane.hasWaitingRequests() {
+		c.raiseWindowToLinkShare(c.pendingLane)
+		c.pendingLane.window.usedAt = c.now
 		c.fillWindow(c.pendingLane)
+	}
+	// The delay of an outpaced validator's requests is mostly its own wait for a core, which a smaller window does not shorten.
+	if c.config.IsOutpaced != nil && c.config.IsOutpaced() {
+		c.raiseWindowToLinkShare(c.siblingLane)
+		c.raiseWindowToLinkShare(c.remoteLane)
 	}
 	for c.siblingLane.getDeadline() <= c.now || c.remoteLane.getDeadline() <= c.now {
 		c.fillWindow(c.siblingLane)
 		c.fillWindow(c.remoteLane)
 	}
+}
+
+func (c *Core) raiseWindowToLinkShare(l *lane) {
+	link := c.getLinkState(l)
+	l.window.limitBytes = max(l.window.limitBytes, int(linkShare*float64(link.rate/link.sharerCount)*l.window.roundTrip.Seconds()))
 }
 
 func (c *Core) fillWindow(l *lane) {

@@ -93,3 +93,35 @@ func TestForwardsFollowTheCertifiedTurn(t *testing.T) {
 		t.Errorf("the batcher changed from %d to %d, expected from 3 to 4", before, after)
 	}
 }
+
+func TestValidatorThatIsBehindWithWaitingBatchesIsOutpaced(t *testing.T) {
+	for _, test := range []struct {
+		lagBlockCount             uint64
+		hasBatch, expectsOutpaced bool
+	}{{1, true, false}, {2, false, false}, {2, true, true}} {
+		c := newTestCore(8, 2)
+		if test.hasBatch {
+			c.queueTestBatch(1)
+		}
+		c.Handle(c.now, LagChanged{BlockCount: test.lagBlockCount})
+		if c.runMaintenance(2*queueTarget, true, nil); c.IsOutpaced() != test.expectsOutpaced {
+			t.Errorf("IsOutpaced is %t for %+v", c.IsOutpaced(), test)
+		}
+	}
+}
+
+func TestValidatorThatIsBehindPenalizesNoSenderForStuckBroadcasts(t *testing.T) {
+	const sender = 2
+	for lagBlockCount, expectsPenalty := range []bool{true, false} {
+		c, prefix := newTestCore(40, 2), uint64(0)
+		c.runMaintenance(lossTimeout, false, func() {
+			c.subscriptions.updateLag(uint64(lagBlockCount))
+			if prefix++; prefix%2 == 0 {
+				c.receiveTestShards(sender, prefix, 1)
+			}
+		})
+		if c.limits.wasPenalized(c.findPeer(sender)) != expectsPenalty {
+			t.Errorf("at a lag of %d blocks, expected wasPenalized to be %t", lagBlockCount, expectsPenalty)
+		}
+	}
+}

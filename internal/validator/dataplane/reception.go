@@ -268,7 +268,12 @@ func (r *reception) mayBeReplay(state *broadcastState, sequence uint64) bool {
 
 // isOverrunning reports whether sender, which is no batcher, exceeds its share and goes on while a whole window of
 // its earlier broadcasts is stuck. An honest sender whose window overran its link has slowed down by then.
+//
+// A validator that is behind or outpaced cannot tell: it loses shards itself, and would have to fetch every batch that it refuses.
 func (r *reception) isOverrunning(sender *peer) bool {
+	if r.subscriptions.lagBlockCount > 0 || r.isOutpaced() {
+		return false
+	}
 	stuck, rate := r.stuck[sender], r.shares.getRate(sender)
 	if float64(stuck.byteCount) <= 2*maxBatchBytes+rate*r.capacity.getTargetDelay().Seconds() || rate < stuck.peakRate/2 {
 		return false
@@ -346,14 +351,21 @@ func (r *reception) cancelBatch(hashPrefix uint64) {
 func (r *reception) recordCertified(hashPrefix uint64) {
 	a := r.unfinished[hashPrefix]
 	if a != nil && a.state == stateValidating && r.now-a.job.item.EnqueueTime > queueTarget && !r.store.hasValidated(hashPrefix) {
-		r.outpacedUntil = r.now + lossTimeout + r.chain.head.RoundInterval
-		r.subscriptions.recordMiss()
+		r.markOutpaced()
 	}
 }
 
-// isOutpaced reports that a quorum has lately certified a batch that was waiting for a worker here. That wait is then
-// this validator's own shortage of CPU time, and no congestion of the network.
+func (r *reception) markOutpaced() {
+	r.outpacedUntil = r.now + lossTimeout + r.chain.head.RoundInterval
+	r.subscriptions.recordMiss()
+}
+
+// isOutpaced reports that a quorum has lately certified a batch that was waiting for a worker here, or has been blocks ahead
+// while one waited. That wait is then this validator's own shortage of CPU time, and no congestion of the network.
 func (r *reception) isOutpaced() bool { return r.now < r.outpacedUntil }
+
+// IsOutpaced reports that this validator has lately had too little CPU time to follow the ledger.
+func (c *Core) IsOutpaced() bool { return c.reception.isOutpaced() }
 
 func (r *reception) finishAssembly(a *assembly, state assemblyState) {
 	if a.state == stateCollecting {
@@ -371,6 +383,10 @@ func (r *reception) finishAssembly(a *assembly, state assemblyState) {
 
 // maintain repairs, measures and retires broadcasts.
 func (r *reception) maintain() {
+	// A validator that is behind sees the manifests late, so recordCertified misses that its workers verify certified batches.
+	if r.subscriptions.lagBlockCount > 1 && r.validation.getLongestWait(r.now) > queueTarget {
+		r.markOutpaced()
+	}
 	clear(r.stuck)
 	r.assemblies = slices.DeleteFunc(r.assemblies, func(a *assembly) bool {
 		age := r.now - a.startTime

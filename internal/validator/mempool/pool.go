@@ -244,6 +244,7 @@ func (p *Pool) handleTimer(time.Time) {
 	p.timerDeadline = time.Duration(1<<63 - 1)
 	p.handleEvent(dataplane.Tick{LinkRate: linkRate, Delay: delay})
 	p.deliveryErr.Store(new(p.core.CheckDelivery()))
+	p.config.Fetcher.SetOutpaced(p.core.IsOutpaced())
 }
 
 func (p *Pool) postEvent(event dataplane.Event) {

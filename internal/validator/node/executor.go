@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
@@ -234,10 +236,8 @@ func (n *replica) executeDownloadedBlock(
 ) (*ledger.Execution, error) {
 	n.ledger.RetainBatches(block.Header.Height, block.Manifest)
 	for ctx.Err() == nil {
-		for _, batch := range batches {
-			if err := n.ledger.AddBatch(batch); err != nil {
-				return nil, err
-			}
+		if err := cmp.Or(parallel.CollectErrors(len(batches), func(index int) error { return n.ledger.AddBatch(batches[index]) })...); err != nil {
+			return nil, err
 		}
 		execution, err := execute()
 		if isMissingBatches(err) {
