@@ -17,8 +17,8 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/routing"
+	"github.com/dovetail-clearing/dovetail/internal/httplistener"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
-	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -64,7 +64,7 @@ func (l idleListener) Addr() net.Addr { return &net.TCPAddr{} }
 func (c *testConnector) startServing() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
-	go func() { done <- c.Serve(ctx, &api.Listener{Listener: idleListener{make(chan struct{})}}) }()
+	go func() { done <- c.Serve(ctx, &httplistener.Listener{Listener: idleListener{make(chan struct{})}}) }()
 	time.Sleep(time.Second)
 	return func() {
 		cancel()

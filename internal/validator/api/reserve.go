@@ -58,13 +58,13 @@ func (s *Server) tryReserveRead(route *route, c *call) *quota {
 
 // selectQueue returns the queue in which the request waits for a worker. Operations within the reserve's rate do not wait
 // behind the firm's other requests.
-func (b *submission) selectQueue(candidates []candidate) *workQueue {
-	if b.mayUseReserve && b.firmRefusal == nil && areOperations(candidates) {
-		if reserve := b.server.limits.getReserveLimits(b.connection.address, b.firm); reserve.transfers.Allow() {
+func (s *submission) selectQueue(candidates []candidate) *workQueue {
+	if s.mayUseReserve && s.firmRefusal == nil && areOperations(candidates) {
+		if reserve := s.server.limits.getReserveLimits(s.connection.address, s.firm); reserve.transfers.Allow() {
 			return &reserve.submitQueue
 		}
 	}
-	return &b.limits.submitQueue
+	return &s.limits.submitQueue
 }
 
 func areOperations(candidates []candidate) bool {

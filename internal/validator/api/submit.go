@@ -95,78 +95,78 @@ func (s *Server) submitTransactions(c *call) error {
 }
 
 // buildRefusal returns the problem of a request whose transfers are all refused.
-func (b *submission) buildRefusal() *wire.Problem {
-	first := &b.outcomes[0]
+func (s *submission) buildRefusal() *wire.Problem {
+	first := &s.outcomes[0]
 	problem := &wire.Problem{Code: first.Code, Detail: first.Detail, RetryAfterMillis: first.RetryAfterMillis}
 	// A long list that only repeats a lack of capacity would cost both sides more than the request did.
 	lacksCapacity := first.Code == wire.CodeOverloaded || first.Code == wire.CodeRateLimited
 	differs := func(o wire.Outcome) bool { return o.Code != first.Code || o.RetryAfterMillis != first.RetryAfterMillis }
-	if b.hasSmallBody() || !lacksCapacity || slices.ContainsFunc(b.outcomes, differs) {
-		problem.Results = b.outcomes
+	if s.hasSmallBody() || !lacksCapacity || slices.ContainsFunc(s.outcomes, differs) {
+		problem.Results = s.outcomes
 	}
-	b.hasCountedRefusals = true
+	s.hasCountedRefusals = true
 	return problem
 }
 
 // acceptRequest reads the body and decides or queues each transaction. After an error, it has queued none.
 // The checks run in ascending order of cost, so an overloaded validator verifies no signature.
-func (b *submission) acceptRequest(wait time.Duration) error {
-	defer b.releaseBody()
-	body, err := b.readBody()
+func (s *submission) acceptRequest(wait time.Duration) error {
+	defer s.releaseBody()
+	body, err := s.readBody()
 	if err != nil {
 		return err
 	}
 	// A small body costs less to decode than its request did to receive, and its content selects the queue.
 	var candidates []candidate
-	if b.hasSmallBody() {
-		candidates, err = b.parseBody(body)
+	if s.hasSmallBody() {
+		candidates, err = s.parseBody(body)
 	}
-	if b.queueErr != nil && areOperations(candidates) {
+	if s.queueErr != nil && areOperations(candidates) {
 		// A key revocation must reach the reserve.
-		if err := b.checkLimits(wait, false); err != nil {
+		if err := s.checkLimits(wait, false); err != nil {
 			return err
 		}
 	}
-	queue := &b.limits.retryQueue
-	if b.queueErr == nil {
-		queue = b.selectQueue(candidates)
+	queue := &s.limits.retryQueue
+	if s.queueErr == nil {
+		queue = s.selectQueue(candidates)
 	}
-	if err := b.worker.acquire(b.request.Context(), b.server.submitWorkers, queue); err != nil {
+	if err := s.worker.acquire(s.request.Context(), s.server.submitWorkers, queue); err != nil {
 		return err
 	}
-	if !b.hasSmallBody() {
-		candidates, err = b.parseBody(body)
+	if !s.hasSmallBody() {
+		candidates, err = s.parseBody(body)
 	}
-	candidates = b.checkCapacity(b.answerRetries(candidates))
+	candidates = s.checkCapacity(s.answerRetries(candidates))
 	// This precedes the charge, so that refused payments leave the reserve's rate to operations.
-	if refusal := b.checkReserveUse(candidates); refusal != nil {
+	if refusal := s.checkReserveUse(candidates); refusal != nil {
 		return refusal
 	}
 	// A request is charged after the fact, so one that is larger than the burst is not refused for ever.
-	b.limits.transfers.ReserveN(time.Now(), min(max(len(b.outcomes), 1+len(body)/bytesPerRateToken), b.limits.transfers.Burst()))
+	s.limits.transfers.ReserveN(time.Now(), min(max(len(s.outcomes), 1+len(body)/bytesPerRateToken), s.limits.transfers.Burst()))
 	if err != nil {
 		return err
 	}
-	if candidates, err = b.verifySignatures(candidates, wait > 0); err != nil {
+	if candidates, err = s.verifySignatures(candidates, wait > 0); err != nil {
 		return err
 	}
-	b.worker.release()
-	if err := b.recheckAccess(); err != nil {
+	s.worker.release()
+	if err := s.recheckAccess(); err != nil {
 		return err
 	}
 	if wait > 0 {
-		if err := b.subscribe(candidates); err != nil {
+		if err := s.subscribe(candidates); err != nil {
 			return err
 		}
 	}
 	for chunk := range slices.Chunk(candidates, backendChunkLength) {
-		b.markNew(chunk)
+		s.markNew(chunk)
 		for _, transaction := range chunk {
-			b.admitTransaction(transaction)
+			s.admitTransaction(transaction)
 		}
-		b.flushAdmitted()
+		s.flushAdmitted()
 	}
-	b.admitted = nil
+	s.admitted = nil
 	return nil
 }
 
@@ -175,37 +175,37 @@ func (b *submission) acceptRequest(wait time.Duration) error {
 const backendChunkLength = 256
 
 // flushAdmitted passes b.admitted to the backend.
-func (b *submission) flushAdmitted() {
-	if len(b.admitted) == 0 {
+func (s *submission) flushAdmitted() {
+	if len(s.admitted) == 0 {
 		return
 	}
-	transactions := make([]*protocol.Transaction, len(b.admitted))
-	for index := range b.admitted {
-		transactions[index] = b.admitted[index].Transaction
+	transactions := make([]*protocol.Transaction, len(s.admitted))
+	for index := range s.admitted {
+		transactions[index] = s.admitted[index].Transaction
 	}
 	acceptTime := time.Now()
-	errs := b.server.backend.SubmitAll(transactions)
-	b.server.recordAcceptances(acceptTime, transactions, errs)
+	errs := s.server.backend.SubmitAll(transactions)
+	s.server.recordAcceptances(acceptTime, transactions, errs)
 	for index, err := range errs {
 		if err != nil {
 			// The backend refuses a retry whose block was committed since the first lookup.
-			b.refuseTransaction(b.admitted[index], cmp.Or(b.lookUpResults(b.admitted[index]), convertBackendError(err)))
+			s.refuseTransaction(s.admitted[index], cmp.Or(s.lookUpResults(s.admitted[index]), convertBackendError(err)))
 		}
 	}
-	b.admitted = b.admitted[:0]
+	s.admitted = s.admitted[:0]
 }
 
 // bytesPerRateToken makes a large or malformed body count against the firm's rate of transfers.
 const bytesPerRateToken = 1024
 
-func (b *submission) parseBody(body []byte) ([]candidate, error) {
+func (s *submission) parseBody(body []byte) ([]candidate, error) {
 	encoded, err := decodeSubmitRequest(body)
 	if err != nil {
 		return nil, err
 	}
 	transactions, parseErrs, outcomeCount := make([]*protocol.Transaction, len(encoded)), make([]error, len(encoded)), 0
 	for index, data := range encoded {
-		transactions[index], parseErrs[index] = protocol.ParseTransaction(b.server.network, data)
+		transactions[index], parseErrs[index] = protocol.ParseTransaction(s.server.network, data)
 		if outcomeCount++; parseErrs[index] == nil {
 			outcomeCount += transactions[index].EntryCount() - 1
 		}
@@ -214,26 +214,26 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 		}
 	}
 	candidates := make([]candidate, 0, len(encoded))
-	b.holdMemory(recordBytes * outcomeCount)
-	b.outcomes = make([]wire.Outcome, 0, outcomeCount)
+	s.holdMemory(recordBytes * outcomeCount)
+	s.outcomes = make([]wire.Outcome, 0, outcomeCount)
 	for transactionIndex, transaction := range transactions {
-		offset, err := len(b.outcomes), parseErrs[transactionIndex]
+		offset, err := len(s.outcomes), parseErrs[transactionIndex]
 		if err != nil {
-			b.outcomes = append(b.outcomes, wire.Outcome{TransactionIndex: transactionIndex})
-			b.refuseTransfer(offset, newProblem(wire.ClassifyTransactionError(err), "%v", err))
+			s.outcomes = append(s.outcomes, wire.Outcome{TransactionIndex: transactionIndex})
+			s.refuseTransfer(offset, newProblem(wire.ClassifyTransactionError(err), "%v", err))
 			continue
 		}
 		for index := range transaction.EntryCount() {
 			key := transaction.EntryKey(index)
-			b.outcomes = append(b.outcomes, wire.Outcome{
+			s.outcomes = append(s.outcomes, wire.Outcome{
 				TransactionIndex: transactionIndex, TransferIndex: index, Firm: key.Firm, ID: key.ID, Status: wire.StatusPending,
 			})
 		}
 		if transaction.GetKind() == protocol.TransferLeg {
-			b.groups = append(b.groups, outcomeRange{offset, len(b.outcomes)})
+			s.groups = append(s.groups, outcomeRange{offset, len(s.outcomes)})
 		}
-		if err := b.requireFirm(transaction.Firm); err != nil {
-			b.refuseTransaction(candidate{Transaction: transaction, offset: offset}, err)
+		if err := s.requireFirm(transaction.Firm); err != nil {
+			s.refuseTransaction(candidate{Transaction: transaction, offset: offset}, err)
 		} else {
 			candidates = append(candidates, candidate{Transaction: transaction, offset: offset})
 		}
@@ -241,19 +241,19 @@ func (b *submission) parseBody(body []byte) ([]candidate, error) {
 	return candidates, nil
 }
 
-func (b *submission) subscribe(candidates []candidate) error {
-	waiters := make([]waiter, 0, len(b.outcomes))
-	b.expectations = make([]expectation, len(b.outcomes))
+func (s *submission) subscribe(candidates []candidate) error {
+	waiters := make([]waiter, 0, len(s.outcomes))
+	s.expectations = make([]expectation, len(s.outcomes))
 	earliestExpiry := protocol.Time(math.MaxInt64)
 	for _, transaction := range candidates {
 		earliestExpiry = min(earliestExpiry, transaction.Expiry)
 		for index := range transaction.EntryCount() {
 			waiters = append(waiters, waiter{key: transaction.EntryKey(index), index: int32(transaction.offset + index)})
-			b.expectations[transaction.offset+index] = expectation{transaction.HashEntryContent(b.server.network, index), transaction.Expiry}
+			s.expectations[transaction.offset+index] = expectation{transaction.HashEntryContent(s.server.network, index), transaction.Expiry}
 		}
 	}
-	err := b.server.acquireLimit(b.call, func(limits *callerLimits) error {
-		if err := b.checkReserveUse(candidates); err != nil && len(candidates) > 0 {
+	err := s.server.acquireLimit(s.call, func(limits *callerLimits) error {
+		if err := s.checkReserveUse(candidates); err != nil && len(candidates) > 0 {
 			return err
 		}
 		if !limits.waiters.tryAcquire(len(waiters)) {
@@ -264,27 +264,27 @@ func (b *submission) subscribe(candidates []candidate) error {
 	if err != nil {
 		return err
 	}
-	b.subscription, b.waiterCount = b.server.waiters.subscribe(waiters, earliestExpiry), len(waiters)
+	s.subscription, s.waiterCount = s.server.waiters.subscribe(waiters, earliestExpiry), len(waiters)
 	return nil
 }
 
-func (b *submission) unsubscribe() {
-	if b.subscription != nil {
-		b.server.waiters.unsubscribe(b.subscription)
-		b.limits.waiters.release(b.waiterCount)
+func (s *submission) unsubscribe() {
+	if s.subscription != nil {
+		s.server.waiters.unsubscribe(s.subscription)
+		s.limits.waiters.release(s.waiterCount)
 	}
 }
 
 // markNew looks up all IDs of candidates at once, which costs a fraction of a lookup for each.
-func (b *submission) markNew(candidates []candidate) {
+func (s *submission) markNew(candidates []candidate) {
 	keys := make([]protocol.TransferKey, 0, len(candidates)*candidates[0].EntryCount())
 	for _, transaction := range candidates {
 		for index := range transaction.EntryCount() {
 			keys = append(keys, transaction.EntryKey(index))
 		}
 	}
-	head := b.server.ledger.Head()
-	isUsed, err := b.server.ledger.FindEntries(keys)
+	head := s.server.ledger.Head()
+	isUsed, err := s.server.ledger.FindEntries(keys)
 	for index := 0; index < len(candidates) && err == nil; index++ {
 		count := candidates[index].EntryCount()
 		if !slices.Contains(isUsed[:count], true) {
@@ -296,40 +296,40 @@ func (b *submission) markNew(candidates []candidate) {
 
 // admitTransaction decides what the ledger already decides, and adds the transaction to b.admitted if one
 // of its transfers can settle.
-func (b *submission) admitTransaction(transaction candidate) {
+func (s *submission) admitTransaction(transaction candidate) {
 	// The head is read before the lookups, so that an ID that they do not find has no position at it.
-	head := b.server.ledger.Head()
+	head := s.server.ledger.Head()
 	if transaction.newAt != head {
 		transaction.newAt = nil
 	}
-	if err := b.lookUpResults(transaction); err != nil {
-		b.refuseTransaction(transaction, err)
+	if err := s.lookUpResults(transaction); err != nil {
+		s.refuseTransaction(transaction, err)
 		return
 	}
 	transaction.newAt = nil // any later lookup is for a later head
-	outcomes := b.outcomes[transaction.offset:][:transaction.EntryCount()]
+	outcomes := s.outcomes[transaction.offset:][:transaction.EntryCount()]
 	isExpired := head.Header.Timestamp > transaction.Expiry
 	var refusals []*wire.Problem
 	if !isExpired {
 		if transaction.capacityErr != nil {
-			b.refuseTransaction(transaction, transaction.capacityErr)
+			s.refuseTransaction(transaction, transaction.capacityErr)
 			return
 		}
-		if refusals = b.checkState(transaction, outcomes, head.Registry); refusals == nil {
-			b.admitted = append(b.admitted, transaction)
+		if refusals = s.checkState(transaction, outcomes, head.Registry); refusals == nil {
+			s.admitted = append(s.admitted, transaction)
 			return
 		}
 	}
-	if head.Header.Height < b.minHeight && slices.ContainsFunc(outcomes, isPending) {
+	if head.Header.Height < s.minHeight && slices.ContainsFunc(outcomes, isPending) {
 		// The client has seen a later state, which may hold the account, the key or the result.
-		if b.minHeightErr == nil {
-			b.flushAdmitted()
-			b.minHeightErr = cmp.Or(b.server.waitForHeight(b.call, b.minHeight), b.recheckAccess())
+		if s.minHeightErr == nil {
+			s.flushAdmitted()
+			s.minHeightErr = cmp.Or(s.server.waitForHeight(s.call, s.minHeight), s.recheckAccess())
 		}
-		if b.minHeightErr != nil {
-			b.refuseTransaction(transaction, b.minHeightErr)
+		if s.minHeightErr != nil {
+			s.refuseTransaction(transaction, s.minHeightErr)
 		} else {
-			b.admitTransaction(transaction)
+			s.admitTransaction(transaction)
 		}
 		return
 	}
@@ -339,7 +339,7 @@ func (b *submission) admitTransaction(transaction candidate) {
 			if isExpired {
 				outcome.Status = wire.StatusExpired
 			} else {
-				b.refuseTransfer(transaction.offset+index, refusals[index])
+				s.refuseTransfer(transaction.offset+index, refusals[index])
 			}
 		}
 	}
@@ -349,37 +349,37 @@ func isPending(outcome wire.Outcome) bool { return outcome.Status == wire.Status
 
 // lookUpResults comes before the checks of expiry and key, because a retry returns the first result
 // whatever has changed since.
-func (b *submission) lookUpResults(transaction candidate) error {
+func (s *submission) lookUpResults(transaction candidate) error {
 	for index := range transaction.EntryCount() {
-		if !isPending(b.outcomes[transaction.offset+index]) {
+		if !isPending(s.outcomes[transaction.offset+index]) {
 			continue
 		}
 		certified, err := (*ledger.Outcome)(nil), ledger.ErrNotFound
 		if transaction.newAt == nil {
-			certified, err = b.readOutcome(transaction.EntryKey(index))
+			certified, err = s.readOutcome(transaction.EntryKey(index))
 		}
 		switch {
-		case !b.mayRevealLookup(transaction, index, certified):
-			if err := b.server.concealLookup(b.call, transaction.EntryKey(index), err); err != nil {
+		case !s.mayRevealLookup(transaction, index, certified):
+			if err := s.server.concealLookup(s.call, transaction.EntryKey(index), err); err != nil {
 				return err
 			}
 		case err == nil:
-			if err := b.recheckAccess(); err != nil {
+			if err := s.recheckAccess(); err != nil {
 				return err
 			}
-			b.applyResult(transaction.offset+index, certified, transaction.HashEntryContent(b.server.network, index))
+			s.applyResult(transaction.offset+index, certified, transaction.HashEntryContent(s.server.network, index))
 		case !errors.Is(err, ledger.ErrNotFound):
 			return err
 		case transaction.GetKind().IsAnswer() && !transaction.MayDebit(index):
-			b.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
+			s.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
 				"firm %d cannot post or void a reservation to account %s", transaction.Firm, transaction.Transfers[index].Credit))
 		case transaction.Operation == nil && !transaction.MayDebit(index):
-			b.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
+			s.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
 				"firm %d cannot debit account %s", transaction.Firm, transaction.Transfers[index].Debit))
 		}
 	}
 	if transaction.GetKind() == protocol.TransferLeg {
-		return b.completeGroupLookup(transaction)
+		return s.completeGroupLookup(transaction)
 	}
 	return nil
 }
@@ -387,7 +387,7 @@ func (b *submission) lookUpResults(transaction candidate) error {
 // checkState returns nil if a pending transfer of the transaction can settle, and otherwise the reason
 // for each. One signature covers them all, so if one is queued the others get a certified rejection,
 // unless the request has wire.PreferAllValid.
-func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, registry *ledger.Registry) []*wire.Problem {
+func (s *submission) checkState(transaction candidate, outcomes []wire.Outcome, registry *ledger.Registry) []*wire.Problem {
 	refuseAll := func(problem *wire.Problem) []*wire.Problem {
 		return slices.Repeat([]*wire.Problem{problem}, len(outcomes))
 	}
@@ -401,11 +401,11 @@ func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, 
 	if err := registry.CheckKeys(transaction.Transaction); err != nil {
 		return refuseAll(newProblem(wire.CodeUnauthorizedKey, "%v", err))
 	}
-	if b.certifiesRejections && slices.ContainsFunc(outcomes, isPending) {
+	if s.certifiesRejections && slices.ContainsFunc(outcomes, isPending) {
 		return nil
 	}
 	if transaction.GetKind() == protocol.TransferLeg && slices.ContainsFunc(outcomes, isPending) {
-		if problem := b.checkLegs(transaction.Transfers, registry); problem != nil {
+		if problem := s.checkLegs(transaction.Transfers, registry); problem != nil {
 			return refuseAll(problem)
 		}
 		return nil
@@ -419,9 +419,9 @@ func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, 
 		if transaction.Operation != nil {
 			return nil
 		}
-		problem := b.checkAccounts(&transaction.Transfers[index], registry)
+		problem := s.checkAccounts(&transaction.Transfers[index], registry)
 		switch {
-		case problem == nil && !b.requiresAllValid:
+		case problem == nil && !s.requiresAllValid:
 			return nil
 		case problem == nil:
 			hasValid = true
@@ -439,7 +439,7 @@ func (b *submission) checkState(transaction candidate, outcomes []wire.Outcome, 
 
 // checkAccounts leaves accounts that the caller may not read to execution: a refusal leaves no trace,
 // and would let a firm enumerate another firm's accounts unseen.
-func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *wire.Problem {
+func (s *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *wire.Problem {
 	if transfer.Kind == protocol.TransferVoid || transfer.Kind == protocol.TransferCancellation || transfer.Kind == protocol.TransferMessage {
 		return nil // It needs no open account.
 	}
@@ -448,7 +448,7 @@ func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger
 		unknownCode wire.Code
 	}{{transfer.Debit, wire.CodeUnknownDebitAccount}, {transfer.Credit, wire.CodeUnknownCreditAccount}} {
 		isExternal := transfer.Kind.NeedsAgent() && side.account == protocol.ExternalAccount
-		if isExternal || !b.mayAccess(side.account.Firm()) {
+		if isExternal || !s.mayAccess(side.account.Firm()) {
 			continue
 		}
 		accounts := registry.FindOpenAccountRange(side.account)
@@ -463,36 +463,36 @@ func (b *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger
 }
 
 // applyResult decides the outcome at index from the certified entry with its ID.
-func (b *submission) applyResult(index int, certified *ledger.Outcome, contentHash protocol.Hash) {
-	outcome := &b.outcomes[index]
+func (s *submission) applyResult(index int, certified *ledger.Outcome, contentHash protocol.Hash) {
+	outcome := &s.outcomes[index]
 	if certified.ContentHash != contentHash {
 		// Clients take Height for the head. A conflict is final, so below min_height it holds without one.
-		if head := b.server.ledger.Head(); head.Header.Height >= b.minHeight {
+		if head := s.server.ledger.Head(); head.Header.Height >= s.minHeight {
 			outcome.Height, outcome.LedgerTime = head.Header.Height, head.Header.Timestamp
 		}
 		problem := newProblem(wire.CodeIDConflict, "ID %s was used with other content", outcome.ID)
-		if b.mayAccess(outcome.Firm) {
+		if s.mayAccess(outcome.Firm) {
 			problem.Detail += fmt.Sprintf(" at height %d, index %d, with result %s", certified.Position.Height, certified.Position.Index, certified.Result)
 		}
-		b.refuseTransfer(index, problem)
+		s.refuseTransfer(index, problem)
 		return
 	}
 	outcome.Status, outcome.Result, outcome.Position = wire.GetResultStatus(certified.Result), certified.Result, certified.Position
 }
 
-func (b *submission) refuseTransfer(index int, problem *wire.Problem) {
-	outcome := &b.outcomes[index]
+func (s *submission) refuseTransfer(index int, problem *wire.Problem) {
+	outcome := &s.outcomes[index]
 	outcome.Status, outcome.Code, outcome.Detail = wire.StatusRefused, problem.Code, problem.Detail
 	outcome.RetryAfterMillis = problem.RetryAfterMillis
-	b.server.rejections.WithLabelValues(string(problem.Code)).Inc()
+	s.server.rejections.WithLabelValues(string(problem.Code)).Inc()
 }
 
 // refuseTransaction refuses the transfers of the transaction that have no outcome yet.
-func (b *submission) refuseTransaction(transaction candidate, err error) {
-	problem := b.server.convertError(b.call, err)
+func (s *submission) refuseTransaction(transaction candidate, err error) {
+	problem := s.server.convertError(s.call, err)
 	for index := transaction.offset; index < transaction.offset+transaction.EntryCount(); index++ {
-		if isPending(b.outcomes[index]) {
-			b.refuseTransfer(index, problem)
+		if isPending(s.outcomes[index]) {
+			s.refuseTransfer(index, problem)
 		}
 	}
 }

@@ -25,41 +25,41 @@ func computeMaxQueueDelay(queueTimeout, wait time.Duration) time.Duration {
 }
 
 // checkEntry makes the refusals of a submission that need no byte of its body.
-func (b *submission) checkEntry(wait time.Duration) error {
-	s, c := b.server, b.call
+func (s *submission) checkEntry(wait time.Duration) error {
+	server, c := s.server, s.call
 	if c.request.ContentLength > wire.MaxRequestBytes {
 		return newBodyTooLargeProblem()
 	}
-	if err := s.checkDelivery(); err != nil {
+	if err := server.checkDelivery(); err != nil {
 		return err
 	}
 	// A small body may be a key revocation or the retry of a certified transfer, and costs less to
 	// decode than its request did to receive.
 	mayBeRetry := c.hasPreference(wire.PreferResults) || isShortWait(wait)
 	if c.request.ContentLength > maxReserveBodyBytes && !mayBeRetry {
-		if err := s.checkCallerCapacity(c); err != nil {
+		if err := server.checkCallerCapacity(c); err != nil {
 			return convertBackendError(err)
 		}
 	}
-	return b.checkLimits(wait, mayBeRetry)
+	return s.checkLimits(wait, mayBeRetry)
 }
 
 // checkLimits applies the caller's limits. If mayBeRetry is set and only the worker queue is late, it sets b.queueErr instead of refusing.
-func (b *submission) checkLimits(wait time.Duration, mayBeRetry bool) error {
-	s, c := b.server, b.call
-	b.queueErr = nil
-	return s.acquireLimit(c, func(limits *callerLimits) error {
+func (s *submission) checkLimits(wait time.Duration, mayBeRetry bool) error {
+	server, c := s.server, s.call
+	s.queueErr = nil
+	return server.acquireLimit(c, func(limits *callerLimits) error {
 		if c.isMember && limits.transfers.Tokens() < 1 {
 			return newProblem(wire.CodeRateLimited, "firm %d exceeds %.0f transfers per second", c.firm, float64(limits.transfers.Limit()))
 		}
 		if wait > 0 && !c.hasSmallBody() && !limits.waiters.hasRoom(estimateTransferCount(c.request.ContentLength)) {
 			return newWaiterLimitProblem()
 		}
-		maxDelay := computeMaxQueueDelay(s.submitWorkers.queueTimeout, wait)
-		err := s.submitWorkers.checkQueueDelay(&limits.submitQueue, maxDelay)
+		maxDelay := computeMaxQueueDelay(server.submitWorkers.queueTimeout, wait)
+		err := server.submitWorkers.checkQueueDelay(&limits.submitQueue, maxDelay)
 		// A settled transfer returns until it is answered, so refusing it unread prolongs the overload. The caches answer it in a queue of its own.
-		if err != nil && mayBeRetry && c.firmRefusal == nil && s.submitWorkers.checkQueueDelay(&limits.retryQueue, maxDelay) == nil {
-			b.queueErr, err = err, nil
+		if err != nil && mayBeRetry && c.firmRefusal == nil && server.submitWorkers.checkQueueDelay(&limits.retryQueue, maxDelay) == nil {
+			s.queueErr, err = err, nil
 		}
 		return err
 	})
@@ -118,10 +118,10 @@ func convertBackendError(err error) error {
 
 // checkCapacity refuses the candidates for which the backend has no capacity, except those whose
 // outcome needs none. With b.queueErr it refuses all.
-func (b *submission) checkCapacity(candidates []candidate) []candidate {
-	if b.queueErr != nil {
+func (s *submission) checkCapacity(candidates []candidate) []candidate {
+	if s.queueErr != nil {
 		for _, transaction := range candidates {
-			b.refuseTransaction(transaction, b.queueErr)
+			s.refuseTransaction(transaction, s.queueErr)
 		}
 		return nil
 	}
@@ -135,7 +135,7 @@ func (b *submission) checkCapacity(candidates []candidate) []candidate {
 		}
 		refusal, isChecked := refusals[transaction.Firm]
 		if !isChecked {
-			if err := b.server.backend.CheckCapacity(transaction.Firm); err != nil {
+			if err := s.server.backend.CheckCapacity(transaction.Firm); err != nil {
 				refusal = convertBackendError(err)
 			}
 			refusals[transaction.Firm] = refusal
@@ -145,28 +145,28 @@ func (b *submission) checkCapacity(candidates []candidate) []candidate {
 		}
 	}
 	for chunk := range slices.Chunk(refused, backendChunkLength) {
-		b.refuseNew(chunk)
+		s.refuseNew(chunk)
 	}
-	return slices.DeleteFunc(candidates, func(transaction candidate) bool { return !isPending(b.outcomes[transaction.offset]) })
+	return slices.DeleteFunc(candidates, func(transaction candidate) bool { return !isPending(s.outcomes[transaction.offset]) })
 }
 
 // refuseNew decides on candidates without capacity, by the IDs that the caller may read. The retry of queued transfers goes
 // to the backend, because only that can make it pending. One that is expired, or has an ID with a position, stays a lookup.
-func (b *submission) refuseNew(candidates []*candidate) {
+func (s *submission) refuseNew(candidates []*candidate) {
 	var keys []protocol.TransferKey
 	keyCounts := make([]int, len(candidates))
 	for index, transaction := range candidates {
 		for entryIndex := range transaction.EntryCount() {
-			if key := transaction.EntryKey(entryIndex); b.mayAccess(key.Firm) {
+			if key := transaction.EntryKey(entryIndex); s.mayAccess(key.Firm) {
 				keys = append(keys, key)
 				keyCounts[index]++
 			}
 		}
 	}
 	// In the other order, a commit between the two reads would hide an ID from both.
-	isQueued := b.server.backend.FindPending(keys...)
-	isUsed, err := b.server.ledger.FindEntries(keys)
-	ledgerTime := b.server.ledger.Head().Header.Timestamp
+	isQueued := s.server.backend.FindPending(keys...)
+	isUsed, err := s.server.ledger.FindEntries(keys)
+	ledgerTime := s.server.ledger.Head().Header.Timestamp
 	for index, transaction := range candidates {
 		queuedCount, usedCount := 0, 0
 		for keyIndex := range keyCounts[index] {
@@ -180,7 +180,7 @@ func (b *submission) refuseNew(candidates []*candidate) {
 		if isRetry := queuedCount > 0 && queuedCount+usedCount == keyCounts[index]; isRetry || keyCounts[index] == 0 {
 			transaction.capacityErr = nil
 		} else if usedCount == 0 && err == nil && ledgerTime <= transaction.Expiry {
-			b.refuseTransaction(*transaction, transaction.capacityErr)
+			s.refuseTransaction(*transaction, transaction.capacityErr)
 		}
 	}
 }

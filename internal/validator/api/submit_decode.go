@@ -27,37 +27,37 @@ const bodyExpansion = 4
 var bodyBuffers [32]sync.Pool
 
 // growBody moves body to a pooled buffer with room for capacity bytes.
-func (b *submission) growBody(body []byte, capacity int) []byte {
+func (s *submission) growBody(body []byte, capacity int) []byte {
 	class := bits.Len(uint(capacity - 1))
 	buffer, isPooled := bodyBuffers[class].Get().(*[]byte)
 	if !isPooled {
 		buffer = new(make([]byte, 0, 1<<class))
 	}
-	b.bodyBuffer = buffer
+	s.bodyBuffer = buffer
 	return append(*buffer, body...)
 }
 
 // readBody charges the body's memory to the caller until releaseBody. A body of unknown length is
 // charged as it arrives.
-func (b *submission) readBody() ([]byte, error) {
+func (s *submission) readBody() ([]byte, error) {
 	var body []byte
-	capacity := int(b.request.ContentLength)
+	capacity := int(s.request.ContentLength)
 	if capacity < 0 {
 		capacity = initialBodyBytes
 	}
 	for {
-		if err := b.acquireBodyBytes(capacity); err != nil {
+		if err := s.acquireBodyBytes(capacity); err != nil {
 			return nil, err
 		}
 		// The spare byte shows whether the body continues.
-		body = b.growBody(body, capacity+1)
-		count, err := readUntilFull(b.request.Body, body[len(body):capacity+1])
+		body = s.growBody(body, capacity+1)
+		count, err := readUntilFull(s.request.Body, body[len(body):capacity+1])
 		body = body[:len(body)+count]
 		switch {
 		case len(body) > wire.MaxRequestBytes:
 			return nil, newBodyTooLargeProblem()
 		case errors.Is(err, io.EOF):
-			b.hasReadBody = true
+			s.hasReadBody = true
 			return body, nil
 		case err != nil:
 			return nil, newProblem(wire.CodeUnavailable, "the body did not arrive: %v", err)
@@ -78,25 +78,25 @@ func readUntilFull(reader io.Reader, buffer []byte) (count int, err error) {
 }
 
 // acquireBodyBytes raises the request's charge to byteCount.
-func (b *submission) acquireBodyBytes(byteCount int) error {
-	return b.server.acquireLimit(b.call, func(limits *callerLimits) error {
-		if !limits.bodyBytes.tryAcquire(byteCount - b.bodyBytes) {
+func (s *submission) acquireBodyBytes(byteCount int) error {
+	return s.server.acquireLimit(s.call, func(limits *callerLimits) error {
+		if !limits.bodyBytes.tryAcquire(byteCount - s.bodyBytes) {
 			return newProblem(wire.CodeOverloaded, "too many request bodies are being processed")
 		}
-		b.holdPage(bodyExpansion * byteCount)
-		b.bodyBytes, b.bodyQuota = byteCount, &limits.bodyBytes
+		s.holdPage(bodyExpansion * byteCount)
+		s.bodyBytes, s.bodyQuota = byteCount, &limits.bodyBytes
 		return nil
 	})
 }
 
-func (b *submission) releaseBody() {
-	b.holdPage(0)
-	if b.bodyQuota != nil {
-		b.bodyQuota.release(b.bodyBytes)
+func (s *submission) releaseBody() {
+	s.holdPage(0)
+	if s.bodyQuota != nil {
+		s.bodyQuota.release(s.bodyBytes)
 	}
-	if b.bodyBuffer != nil {
-		bodyBuffers[bits.Len(uint(cap(*b.bodyBuffer)-1))].Put(b.bodyBuffer)
-		b.bodyBuffer = nil
+	if s.bodyBuffer != nil {
+		bodyBuffers[bits.Len(uint(cap(*s.bodyBuffer)-1))].Put(s.bodyBuffer)
+		s.bodyBuffer = nil
 	}
 }
 

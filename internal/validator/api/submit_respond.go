@@ -17,40 +17,40 @@ import (
 
 // respond waits for up to wait and writes the outcomes: as NDJSON, each as soon as it is decided, or as
 // one JSON value at the end.
-func (b *submission) respond(wait time.Duration) error {
-	if !b.prefersMediaType(wire.MediaTypeNDJSON) {
-		indexes := make([]int, 0, len(b.outcomes))
-		_ = b.waitForOutcomes(wait, func(decided []int, _ bool) error { indexes = append(indexes, decided...); return nil })
-		b.recordAnswers(indexes)
+func (s *submission) respond(wait time.Duration) error {
+	if !s.prefersMediaType(wire.MediaTypeNDJSON) {
+		indexes := make([]int, 0, len(s.outcomes))
+		_ = s.waitForOutcomes(wait, func(decided []int, _ bool) error { indexes = append(indexes, decided...); return nil })
+		s.recordAnswers(indexes)
 		status := http.StatusOK
-		if slices.ContainsFunc(b.outcomes, isPending) {
+		if slices.ContainsFunc(s.outcomes, isPending) {
 			status = http.StatusAccepted
 		}
-		return b.writeJSON(status, wire.SubmitResponse{Results: b.outcomes})
+		return s.writeJSON(status, wire.SubmitResponse{Results: s.outcomes})
 	}
-	b.startResponse(http.StatusOK, wire.MediaTypeNDJSON)
-	needsAcknowledgment, needsProofs := b.hasPreference(wire.PreferAcknowledgment), b.hasPreference(wire.PreferProofs)
-	return b.waitForOutcomes(wait, func(indexes []int, isLast bool) error {
+	s.startResponse(http.StatusOK, wire.MediaTypeNDJSON)
+	needsAcknowledgment, needsProofs := s.hasPreference(wire.PreferAcknowledgment), s.hasPreference(wire.PreferProofs)
+	return s.waitForOutcomes(wait, func(indexes []int, isLast bool) error {
 		proofCount := 0
 		if needsProofs {
-			b.addProofs(indexes)
+			s.addProofs(indexes)
 			proofCount = len(indexes)
 		}
-		b.recordAnswers(indexes)
-		b.holdPage(2*lineBufferBytes + proofBytes*proofCount)
-		defer b.holdPage(0)
+		s.recordAnswers(indexes)
+		s.holdPage(2*lineBufferBytes + proofBytes*proofCount)
+		defer s.holdPage(0)
 		buffer := lineBuffers.Get().(*[]byte)
 		defer lineBuffers.Put(buffer)
 		lines := (*buffer)[:0]
 		for _, index := range indexes {
 			if len(lines) >= lineBufferBytes {
-				if _, err := b.writer.Write(lines); err != nil {
+				if _, err := s.writer.Write(lines); err != nil {
 					return err
 				}
 				lines = lines[:0]
 			}
-			lines = appendOutcomeLine(lines, &b.outcomes[index])
-			b.outcomes[index].Proof = nil
+			lines = appendOutcomeLine(lines, &s.outcomes[index])
+			s.outcomes[index].Proof = nil
 		}
 		if needsAcknowledgment {
 			lines, needsAcknowledgment = append(lines, '\n'), false
@@ -58,10 +58,10 @@ func (b *submission) respond(wait time.Duration) error {
 		if *buffer = lines; len(lines) == 0 {
 			return nil
 		}
-		if _, err := b.writer.Write(lines); err != nil || isLast {
+		if _, err := s.writer.Write(lines); err != nil || isLast {
 			return err // the end of the response flushes, in the same packet
 		}
-		return b.flush()
+		return s.flush()
 	})
 }
 
@@ -104,47 +104,47 @@ func appendOutcomeLine(lines []byte, outcome *wire.Outcome) []byte {
 
 // addProofs adds the proof to each certified transfer at indexes. An outcome is right without one, so
 // an overloaded or damaged validator omits it.
-func (b *submission) addProofs(indexes []int) {
-	if !slices.ContainsFunc(indexes, func(index int) bool { return b.outcomes[index].HasPosition() }) {
+func (s *submission) addProofs(indexes []int) {
+	if !slices.ContainsFunc(indexes, func(index int) bool { return s.outcomes[index].HasPosition() }) {
 		return
 	}
-	ctx := b.request.Context()
-	if b.worker.acquire(ctx, b.server.historyWorkers, &b.limits.historyQueue) != nil {
+	ctx := s.request.Context()
+	if s.worker.acquire(ctx, s.server.historyWorkers, &s.limits.historyQueue) != nil {
 		return
 	}
-	defer b.worker.release()
+	defer s.worker.release()
 	for _, index := range indexes {
-		outcome := &b.outcomes[index]
+		outcome := &s.outcomes[index]
 		if !outcome.HasPosition() {
 			continue
 		}
 		// The first proof of a block hashes all of it.
-		if !b.server.ledger.HasCachedProofs(outcome.Position.Height) && b.worker.yield(ctx) != nil {
+		if !s.server.ledger.HasCachedProofs(outcome.Position.Height) && s.worker.yield(ctx) != nil {
 			return
 		}
-		if salt, path, err := b.server.ledger.GetEntryPath(outcome.Position); err == nil {
+		if salt, path, err := s.server.ledger.GetEntryPath(outcome.Position); err == nil {
 			outcome.Proof = &wire.OutcomeProof{Salt: salt, Path: path}
 		}
 	}
 }
 
 // waitForOutcomes passes each index of b.outcomes to report once: when it is decided, or at the end.
-func (b *submission) waitForOutcomes(wait time.Duration, report func(indexes []int, isLast bool) error) error {
-	unreported, decided := make([]int, len(b.outcomes)), make([]int, 0, len(b.outcomes))
+func (s *submission) waitForOutcomes(wait time.Duration, report func(indexes []int, isLast bool) error) error {
+	unreported, decided := make([]int, len(s.outcomes)), make([]int, 0, len(s.outcomes))
 	for index := range unreported {
 		unreported[index] = index
 	}
-	if b.subscription == nil {
+	if s.subscription == nil {
 		return report(unreported, true)
 	}
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
-	interrupted, finish := b.startLongPoll()
+	interrupted, finish := s.startLongPoll()
 	defer finish()
-	for canContinue := true; canContinue; canContinue = b.receiveOutcomes(timer, interrupted) {
+	for canContinue := true; canContinue; canContinue = s.receiveOutcomes(timer, interrupted) {
 		decided = decided[:0]
 		unreported = slices.DeleteFunc(unreported, func(index int) bool {
-			if isPending(b.outcomes[index]) {
+			if isPending(s.outcomes[index]) {
 				return false
 			}
 			decided = append(decided, index)
@@ -159,40 +159,40 @@ func (b *submission) waitForOutcomes(wait time.Duration, report func(indexes []i
 
 // receiveOutcomes waits for a block that concerns the request and applies it. It returns false if the
 // request must end.
-func (b *submission) receiveOutcomes(timer *time.Timer, interrupted <-chan struct{}) bool {
+func (s *submission) receiveOutcomes(timer *time.Timer, interrupted <-chan struct{}) bool {
 	select {
-	case <-b.subscription.wake:
+	case <-s.subscription.wake:
 	case <-timer.C:
 		return false
 	case <-interrupted:
 		return false
-	case <-b.request.Context().Done():
+	case <-s.request.Context().Done():
 		return false
 	}
-	deliveries, progress, hasGap, deliveryErr := b.subscription.takeDeliveries()
+	deliveries, progress, hasGap, deliveryErr := s.subscription.takeDeliveries()
 	for index := range deliveries {
-		if received := &deliveries[index]; isPending(b.outcomes[received.index]) {
-			b.applyResult(received.index, &received.outcome, b.expectations[received.index].contentHash)
+		if received := &deliveries[index]; isPending(s.outcomes[received.index]) {
+			s.applyResult(received.index, &received.outcome, s.expectations[received.index].contentHash)
 		}
 	}
-	for _, group := range b.groups {
-		b.refuseConflictingGroup(group)
+	for _, group := range s.groups {
+		s.refuseConflictingGroup(group)
 	}
 	if deliveryErr != nil {
 		// The transactions are queued and may still settle, which a refusal would deny.
 		problem := newDeliveryProblem(deliveryErr)
-		for index := range b.outcomes {
-			if outcome := &b.outcomes[index]; isPending(*outcome) {
+		for index := range s.outcomes {
+			if outcome := &s.outcomes[index]; isPending(*outcome) {
 				outcome.Code, outcome.Detail = problem.Code, problem.Detail
 			}
 		}
 		return false
 	}
-	if hasGap || progress.timestamp <= b.subscription.earliestExpiry || progress.height < b.minHeight {
+	if hasGap || progress.timestamp <= s.subscription.earliestExpiry || progress.height < s.minHeight {
 		return !hasGap
 	}
-	for index := range b.outcomes {
-		if outcome := &b.outcomes[index]; isPending(*outcome) && progress.timestamp > b.expectations[index].expiry {
+	for index := range s.outcomes {
+		if outcome := &s.outcomes[index]; isPending(*outcome) && progress.timestamp > s.expectations[index].expiry {
 			outcome.Status, outcome.Height, outcome.LedgerTime = wire.StatusExpired, progress.height, progress.timestamp
 		}
 	}

@@ -41,20 +41,20 @@ func (t *waiterTable) expectsRetries() bool {
 }
 
 // findCachedOutcome misses for a key that the caller may not read, so that the time of its lookup does not depend on the cache.
-func (b *submission) findCachedOutcome(key protocol.TransferKey) (_ execution.Outcome, exists bool) {
-	if !b.usesCaches || !b.mayAccess(key.Firm) {
+func (s *submission) findCachedOutcome(key protocol.TransferKey) (_ execution.Outcome, exists bool) {
+	if !s.usesCaches || !s.mayAccess(key.Firm) {
 		return execution.Outcome{}, false
 	}
-	cached, exists := b.server.waiters.outcomes.Get(key)
+	cached, exists := s.server.waiters.outcomes.Get(key)
 	return execution.Outcome{Key: key, Position: cached.position, Result: cached.result, ContentHash: cached.contentHash}, exists
 }
 
 // readOutcome returns the certified outcome of key, or an error of readEntry.
-func (b *submission) readOutcome(key protocol.TransferKey) (*execution.Outcome, error) {
-	if outcome, isCached := b.findCachedOutcome(key); isCached {
+func (s *submission) readOutcome(key protocol.TransferKey) (*execution.Outcome, error) {
+	if outcome, isCached := s.findCachedOutcome(key); isCached {
 		return &outcome, nil
 	}
-	entry, _, err := b.server.readEntry(b.call, key)
+	entry, _, err := s.server.readEntry(s.call, key)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (b *submission) readOutcome(key protocol.TransferKey) (*execution.Outcome, 
 
 // answerRetries decides the candidates whose signature and outcomes are all cached, and returns the others. The caller must then call
 // recheckAccess. An operation remains for checkReserveUse, and a group for the check of its approvals.
-func (b *submission) answerRetries(candidates []candidate) []candidate {
+func (s *submission) answerRetries(candidates []candidate) []candidate {
 	var outcomes []execution.Outcome
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
 		if transaction.Operation != nil || transaction.GetKind() == protocol.TransferLeg {
@@ -71,17 +71,17 @@ func (b *submission) answerRetries(candidates []candidate) []candidate {
 		}
 		outcomes = outcomes[:0]
 		for index := range transaction.EntryCount() {
-			outcome, isCached := b.findCachedOutcome(transaction.EntryKey(index))
+			outcome, isCached := s.findCachedOutcome(transaction.EntryKey(index))
 			if !isCached {
 				return false
 			}
 			outcomes = append(outcomes, outcome)
 		}
-		if !b.server.signatures.Contains(signature.NewTransactionItem(b.server.network, transaction.Transaction)) {
+		if !s.server.signatures.Contains(signature.NewTransactionItem(s.server.network, transaction.Transaction)) {
 			return false
 		}
 		for index := range outcomes {
-			b.applyResult(transaction.offset+index, &outcomes[index], transaction.HashEntryContent(b.server.network, index))
+			s.applyResult(transaction.offset+index, &outcomes[index], transaction.HashEntryContent(s.server.network, index))
 		}
 		return true
 	})

@@ -23,38 +23,38 @@ const (
 )
 
 // verifySignatures refuses the candidates with an invalid signature or approval, and returns the others. It may release the worker.
-func (b *submission) verifySignatures(candidates []candidate, willWait bool) ([]candidate, error) {
+func (s *submission) verifySignatures(candidates []candidate, willWait bool) ([]candidate, error) {
 	unverified := slices.DeleteFunc(slices.Clone(candidates), func(transaction candidate) bool { return transaction.capacityErr != nil })
-	if err := b.verifyApprovals(unverified); err != nil {
+	if err := s.verifyApprovals(unverified); err != nil {
 		return nil, err
 	}
 	findInvalid := signature.FindInvalid
 	if willWait && len(unverified) < maxSharedSignatures && !areOperations(unverified) {
-		findInvalid = b.findInvalidShared
+		findInvalid = s.findInvalidShared
 	}
 	items := make([]signature.Item, 0, min(len(unverified), signatureChunkLength))
 	for chunk := range slices.Chunk(unverified, signatureChunkLength) {
 		if len(items) > 0 {
-			if err := b.worker.yield(b.request.Context()); err != nil {
+			if err := s.worker.yield(s.request.Context()); err != nil {
 				return nil, err
 			}
 		}
 		items = items[:0]
 		for _, transaction := range chunk {
-			items = append(items, signature.NewTransactionItem(b.server.network, transaction.Transaction))
+			items = append(items, signature.NewTransactionItem(s.server.network, transaction.Transaction))
 		}
 		var invalidIndexes []int
-		if b.usesCaches {
-			invalidIndexes = b.server.signatures.FindInvalid(items, findInvalid)
+		if s.usesCaches {
+			invalidIndexes = s.server.signatures.FindInvalid(items, findInvalid)
 		} else {
 			invalidIndexes = findInvalid(items)
 		}
 		for _, index := range invalidIndexes {
-			b.refuseTransaction(chunk[index], newProblem(wire.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
+			s.refuseTransaction(chunk[index], newProblem(wire.CodeInvalidSignature, "the signature does not verify under key %s", chunk[index].PublicKey))
 		}
 	}
 	return slices.DeleteFunc(candidates, func(transaction candidate) bool {
-		return b.outcomes[transaction.offset].Status == wire.StatusRefused
+		return s.outcomes[transaction.offset].Status == wire.StatusRefused
 	}), nil
 }
 
@@ -104,24 +104,24 @@ func (s *signatureSharing) runVerification(shared *sharedVerification) {
 }
 
 // findInvalidShared has the result of signature.FindInvalid. It may release the worker.
-func (b *submission) findInvalidShared(items []signature.Item) (invalidIndexes []int) {
+func (s *submission) findInvalidShared(items []signature.Item) (invalidIndexes []int) {
 	if len(items) == 0 {
 		return nil
 	}
-	sharing := &b.limits.signatures
+	sharing := &s.limits.signatures
 	shared, offset := sharing.addItems(items, time.Now())
 	switch {
 	case shared == nil:
 		return signature.FindInvalid(items)
 	case offset == 0:
 		// Other requests need the result even if this one is cancelled. Without cancellation, runBlocking cannot fail.
-		_ = b.worker.runBlocking(context.WithoutCancel(b.request.Context()), func() error {
+		_ = s.worker.runBlocking(context.WithoutCancel(s.request.Context()), func() error {
 			time.Sleep(sharingDelay)
 			return nil
 		})
 		sharing.runVerification(shared)
 	default:
-		b.worker.release()
+		s.worker.release()
 		if <-shared.done; !shared.isVerified {
 			panic(errors.New("the request that verified the shared signatures panicked"))
 		}

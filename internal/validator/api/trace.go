@@ -65,14 +65,14 @@ func (s *Server) recordAcceptances(acceptTime time.Time, transactions []*protoco
 }
 
 // recordAnswers precedes the write of the outcomes at indexes, so that their reader finds the record.
-func (b *submission) recordAnswers(indexes []int) {
+func (s *submission) recordAnswers(indexes []int) {
 	if len(indexes) == 0 {
 		return
 	}
 	now := time.Now()
 	for _, index := range indexes {
-		if outcome := &b.outcomes[index]; outcome.HasPosition() {
-			b.server.traces.Log.RecordTransfer(timeline.Answered, now, outcome.Key())
+		if outcome := &s.outcomes[index]; outcome.HasPosition() {
+			s.server.traces.Log.RecordTransfer(timeline.Answered, now, outcome.Key())
 		}
 	}
 }

@@ -184,7 +184,7 @@ func (x *referenceIndex) applyNewKeys() {
 
 // startUpdate joins the update that is running, if there is one.
 func (x *referenceIndex) startUpdate() <-chan singleflight.Result {
-	return x.updates.DoChan("", func() (any, error) { return nil, x.update(x.finder.lifetime, x.finder.Ledger.MinHeight()) })
+	return x.updates.DoChan("", func() (any, error) { return nil, x.updateIndex(x.finder.lifetime, x.finder.Ledger.MinHeight()) })
 }
 
 // ObserveTransaction enables RunRefresh if a return or status request can need the index to find transaction by its key.
@@ -218,8 +218,8 @@ func (x *referenceIndex) RunRefresh(ctx context.Context) {
 	}
 }
 
-// update reads the blocks from height backwards, until it reaches the index or has enough movements to replace it.
-func (x *referenceIndex) update(ctx context.Context, height uint64) error {
+// updateIndex reads the blocks from height backwards, until it reaches the index or has enough movements to replace it.
+func (x *referenceIndex) updateIndex(ctx context.Context, height uint64) error {
 	x.applyNewKeys()
 	segments, indexedHeight := slices.Clone(x.segments), uint64(0)
 	if len(segments) > 0 {
