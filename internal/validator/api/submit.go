@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -59,7 +61,7 @@ type candidate struct {
 	// capacityErr, unless nil, makes the transaction a lookup: its signature is not checked, and it is not queued.
 	capacityErr error
 	// newAt, unless nil, is a head at which none of its IDs has a position.
-	newAt *ledger.Head
+	newAt *execution.Head
 }
 
 func (s *Server) submitTransactions(c *call) error {
@@ -174,7 +176,7 @@ func (s *submission) acceptRequest(wait time.Duration) error {
 // transactions fill the largest batch, so a shorter request is not split.
 const backendChunkLength = 256
 
-// flushAdmitted passes b.admitted to the backend.
+// flushAdmitted passes s.admitted to the backend.
 func (s *submission) flushAdmitted() {
 	if len(s.admitted) == 0 {
 		return
@@ -294,7 +296,7 @@ func (s *submission) markNew(candidates []candidate) {
 	}
 }
 
-// admitTransaction decides what the ledger already decides, and adds the transaction to b.admitted if one
+// admitTransaction decides what the ledger already decides, and adds the transaction to s.admitted if one
 // of its transfers can settle.
 func (s *submission) admitTransaction(transaction candidate) {
 	// The head is read before the lookups, so that an ID that they do not find has no position at it.
@@ -354,7 +356,7 @@ func (s *submission) lookUpResults(transaction candidate) error {
 		if !isPending(s.outcomes[transaction.offset+index]) {
 			continue
 		}
-		certified, err := (*ledger.Outcome)(nil), ledger.ErrNotFound
+		certified, err := (*execution.Outcome)(nil), blocklog.ErrNotFound
 		if transaction.newAt == nil {
 			certified, err = s.readOutcome(transaction.EntryKey(index))
 		}
@@ -368,7 +370,7 @@ func (s *submission) lookUpResults(transaction candidate) error {
 				return err
 			}
 			s.applyResult(transaction.offset+index, certified, transaction.HashEntryContent(s.server.network, index))
-		case !errors.Is(err, ledger.ErrNotFound):
+		case !errors.Is(err, blocklog.ErrNotFound):
 			return err
 		case transaction.GetKind().IsAnswer() && !transaction.MayDebit(index):
 			s.refuseTransfer(transaction.offset+index, newProblem(wire.CodeUnauthorizedAccount,
@@ -387,7 +389,7 @@ func (s *submission) lookUpResults(transaction candidate) error {
 // checkState returns nil if a pending transfer of the transaction can settle, and otherwise the reason
 // for each. One signature covers them all, so if one is queued the others get a certified rejection,
 // unless the request has wire.PreferAllValid.
-func (s *submission) checkState(transaction candidate, outcomes []wire.Outcome, registry *ledger.Registry) []*wire.Problem {
+func (s *submission) checkState(transaction candidate, outcomes []wire.Outcome, registry *registry.Registry) []*wire.Problem {
 	refuseAll := func(problem *wire.Problem) []*wire.Problem {
 		return slices.Repeat([]*wire.Problem{problem}, len(outcomes))
 	}
@@ -439,7 +441,7 @@ func (s *submission) checkState(transaction candidate, outcomes []wire.Outcome, 
 
 // checkAccounts leaves accounts that the caller may not read to execution: a refusal leaves no trace,
 // and would let a firm enumerate another firm's accounts unseen.
-func (s *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger.Registry) *wire.Problem {
+func (s *submission) checkAccounts(transfer *protocol.Transfer, registry *registry.Registry) *wire.Problem {
 	if transfer.Kind == protocol.TransferVoid || transfer.Kind == protocol.TransferCancellation || transfer.Kind == protocol.TransferMessage {
 		return nil // It needs no open account.
 	}
@@ -463,7 +465,7 @@ func (s *submission) checkAccounts(transfer *protocol.Transfer, registry *ledger
 }
 
 // applyResult decides the outcome at index from the certified entry with its ID.
-func (s *submission) applyResult(index int, certified *ledger.Outcome, contentHash protocol.Hash) {
+func (s *submission) applyResult(index int, certified *execution.Outcome, contentHash protocol.Hash) {
 	outcome := &s.outcomes[index]
 	if certified.ContentHash != contentHash {
 		// Clients take Height for the head. A conflict is final, so below min_height it holds without one.

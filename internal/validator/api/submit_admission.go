@@ -44,7 +44,7 @@ func (s *submission) checkEntry(wait time.Duration) error {
 	return s.checkLimits(wait, mayBeRetry)
 }
 
-// checkLimits applies the caller's limits. If mayBeRetry is set and only the worker queue is late, it sets b.queueErr instead of refusing.
+// checkLimits applies the caller's limits. If mayBeRetry is set and only the worker queue is late, it sets s.queueErr instead of refusing.
 func (s *submission) checkLimits(wait time.Duration, mayBeRetry bool) error {
 	server, c := s.server, s.call
 	s.queueErr = nil
@@ -117,7 +117,7 @@ func convertBackendError(err error) error {
 }
 
 // checkCapacity refuses the candidates for which the backend has no capacity, except those whose
-// outcome needs none. With b.queueErr it refuses all.
+// outcome needs none. With s.queueErr it refuses all.
 func (s *submission) checkCapacity(candidates []candidate) []candidate {
 	if s.queueErr != nil {
 		for _, transaction := range candidates {

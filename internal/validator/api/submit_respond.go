@@ -128,7 +128,7 @@ func (s *submission) addProofs(indexes []int) {
 	}
 }
 
-// waitForOutcomes passes each index of b.outcomes to report once: when it is decided, or at the end.
+// waitForOutcomes passes each index of s.outcomes to report once: when it is decided, or at the end.
 func (s *submission) waitForOutcomes(wait time.Duration, report func(indexes []int, isLast bool) error) error {
 	unreported, decided := make([]int, len(s.outcomes)), make([]int, 0, len(s.outcomes))
 	for index := range unreported {

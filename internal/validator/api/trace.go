@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -39,7 +39,7 @@ func (s *Server) getTrace(c *call) error {
 	entry, head, err := s.readEntry(c, key)
 	trace := wire.Trace{Firm: key.Firm, ID: key.ID, Status: wire.StatusUnknown}
 	switch {
-	case err != nil && !errors.Is(err, ledger.ErrNotFound):
+	case err != nil && !errors.Is(err, blocklog.ErrNotFound):
 		return err
 	case err == nil:
 		trace.Status, trace.Position, trace.Proposed = wire.GetResultStatus(entry.Result), entry.Position, entry.Timestamp

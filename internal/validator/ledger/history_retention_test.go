@@ -328,7 +328,7 @@ func TestObjectsOfAnAbandonedHistoryAreNeverReadAndAreReplaced(t *testing.T) {
 		objects.connectValidator(f)
 		request := query.StatementQuery{Account: ledgertest.NewAccount(3, 9), FromHeight: 13, ToHeight: 64, Limit: 1}
 		if statement, err := f.ReadStatement(request); !errors.Is(err, query.ErrHistoryUnavailable) {
-			t.Fatalf("the statement is %+v with error %v, expected ErrHistoryUnavailable", statement, err)
+			t.Fatalf("the statement is %+v with error %v, expected query.ErrHistoryUnavailable", statement, err)
 		}
 		f.runHistoryFor(10*time.Second, newNetworkPeers(h.fixture))
 		requireHistory(t, f, describeHistory(t, h.fixture), "after the replacement")

@@ -129,7 +129,7 @@ func (a *Archiver) saveRowsHash(height uint64, rowsHash protocol.Hash) error {
 
 // completeRowsHashes gives the blocks up to the floor the rows' hashes of the certified summaries, if one of heights lacks it.
 // An earlier storage version applied such a block, and an import then raised the floor over it.
-func (a *Archiver) completeRowsHashes(heights HeightRange) error {
+func (a *Archiver) completeRowsHashes(heights blocklog.HeightRange) error {
 	lacksHash := func(row index.BlockRow) bool { return row.RowsHash == protocol.Hash{} }
 	rows, err := a.index.ReadBlockRows(heights.First, heights.Last)
 	if err != nil || !slices.ContainsFunc(rows, lacksHash) {

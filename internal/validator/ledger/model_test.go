@@ -11,7 +11,10 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -19,24 +22,24 @@ import (
 // model is a reference implementation of transfers and funding, with no index and no overflow.
 type model struct {
 	network   protocol.Network
-	accounts  map[protocol.AccountID]*Account
+	accounts  map[protocol.AccountID]*query.Account
 	initial   map[protocol.AccountID]protocol.Amount
-	entries   map[protocol.TransferKey]*Entry
-	outcomes  [][]Outcome // by height minus 1
-	movements []Movement  // without cursors
+	entries   map[protocol.TransferKey]*query.Entry
+	outcomes  [][]execution.Outcome // by height minus 1
+	movements []query.Movement      // without cursors
 	sequence  uint64
 }
 
 func newModel() *model {
 	genesis := ledgertest.GetNetwork().Genesis
 	m := &model{
-		network: genesis.Hash(), accounts: make(map[protocol.AccountID]*Account),
-		initial: make(map[protocol.AccountID]protocol.Amount), entries: make(map[protocol.TransferKey]*Entry),
+		network: genesis.Hash(), accounts: make(map[protocol.AccountID]*query.Account),
+		initial: make(map[protocol.AccountID]protocol.Amount), entries: make(map[protocol.TransferKey]*query.Entry),
 	}
 	for _, accounts := range genesis.State.Accounts {
 		for offset := range protocol.AccountID(accounts.Count) {
 			id := accounts.First + offset
-			m.accounts[id], m.initial[id] = &Account{ID: id, Currency: accounts.Currency, Balance: accounts.Balance, CreditLimit: accounts.CreditLimit}, accounts.Balance
+			m.accounts[id], m.initial[id] = &query.Account{ID: id, Currency: accounts.Currency, Balance: accounts.Balance, CreditLimit: accounts.CreditLimit}, accounts.Balance
 		}
 	}
 	return m
@@ -46,16 +49,16 @@ func addAmounts(left, right protocol.Amount) *big.Int {
 	return new(big.Int).Add(big.NewInt(int64(left)), big.NewInt(int64(right)))
 }
 
-func (m *model) moveAmount(entry *Entry, id protocol.AccountID, amount protocol.Amount) {
+func (m *model) moveAmount(entry *query.Entry, id protocol.AccountID, amount protocol.Amount) {
 	account := m.accounts[id]
 	account.Balance += amount
-	m.movements = append(m.movements, Movement{
+	m.movements = append(m.movements, query.Movement{
 		Position: entry.Position, Timestamp: entry.Timestamp, Account: id, Currency: account.Currency,
 		Amount: amount, Balance: account.Balance, Transfer: entry.Transfer,
 	})
 }
 
-func (m *model) applyTransfer(entry *Entry) protocol.Result {
+func (m *model) applyTransfer(entry *query.Entry) protocol.Result {
 	transfer := entry.Transfer
 	debit, credit := m.accounts[transfer.Debit], m.accounts[transfer.Credit]
 	switch {
@@ -76,7 +79,7 @@ func (m *model) applyTransfer(entry *Entry) protocol.Result {
 }
 
 // applyOperation models valid administration, and funding that fails only for its sequence.
-func (m *model) applyOperation(entry *Entry) protocol.Result {
+func (m *model) applyOperation(entry *query.Entry) protocol.Result {
 	if entry.Operation.Kind == protocol.OperationAdministration {
 		return protocol.ResultSettled
 	}
@@ -97,7 +100,7 @@ func (m *model) applyOperation(entry *Entry) protocol.Result {
 // applyBlock returns the block's entries root.
 func (m *model) applyBlock(batches []*protocol.Batch) protocol.Hash {
 	height := uint64(len(m.outcomes) + 1)
-	outcomes, leaves := []Outcome{}, []protocol.Hash{}
+	outcomes, leaves := []execution.Outcome{}, []protocol.Hash{}
 	var remaining, successors []protocol.Transaction
 	for _, batch := range batches {
 		for _, transaction := range batch.Transactions {
@@ -117,7 +120,7 @@ func (m *model) applyBlock(batches []*protocol.Batch) protocol.Hash {
 		remaining = slices.Delete(remaining, next, next+1)
 		secrets := ledgertest.GetNetwork().Firms[transaction.Firm]
 		for index := range transaction.EntryCount() {
-			entry := &Entry{Timestamp: ledgertest.GetTimestamp(height), Operation: transaction.Operation, Outcome: Outcome{
+			entry := &query.Entry{Timestamp: ledgertest.GetTimestamp(height), Operation: transaction.Operation, Outcome: execution.Outcome{
 				Key: transaction.EntryKey(index), Position: protocol.Position{Height: height, Index: uint32(len(leaves))},
 				ContentHash: transaction.HashEntryContent(m.network, index),
 			}}
@@ -146,8 +149,8 @@ func buildModel(blocks []testBlock) *model {
 }
 
 // readAllPages joins the pages of readPage, and clears the cursors after it checks their order.
-func readAllPages(readPage func(start Cursor) (*MovementPage, error)) (movements []Movement, err error) {
-	for start, hasMore := Cursor(0), true; hasMore; {
+func readAllPages(readPage func(start query.Cursor) (*query.MovementPage, error)) (movements []query.Movement, err error) {
+	for start, hasMore := query.Cursor(0), true; hasMore; {
 		page, err := readPage(start)
 		if err != nil {
 			return nil, err
@@ -164,7 +167,7 @@ func readAllPages(readPage func(start Cursor) (*MovementPage, error)) (movements
 	return movements, nil
 }
 
-func (m *model) selectMovements(matches func(Movement) bool) (selected []Movement) {
+func (m *model) selectMovements(matches func(query.Movement) bool) (selected []query.Movement) {
 	for _, movement := range m.movements {
 		if matches(movement) {
 			selected = append(selected, movement)
@@ -197,8 +200,8 @@ func (m *model) compareState(f *fixture) error {
 			return fmt.Errorf("entry is %+v, expected %+v: %w", actual, expected, err)
 		}
 	}
-	if _, _, err := f.GetEntry(protocol.TransferKey{ID: protocol.TransferID{1}}); !errors.Is(err, ErrNotFound) {
-		return fmt.Errorf("unknown ID gives no ErrNotFound: %w", err)
+	if _, _, err := f.GetEntry(protocol.TransferKey{ID: protocol.TransferID{1}}); !errors.Is(err, blocklog.ErrNotFound) {
+		return fmt.Errorf("unknown ID gives no blocklog.ErrNotFound: %w", err)
 	}
 	return nil
 }
@@ -220,13 +223,15 @@ func (m *model) compareHistory(f *fixture) error {
 		}
 	}
 	for firm := range protocol.FirmID(ledgertest.FirmCount) {
-		actual, err := readAllPages(func(start Cursor) (*MovementPage, error) { return f.ReadFeed(firm, start, 1+f.Random.IntN(40)) })
-		if expected := m.selectMovements(func(movement Movement) bool { return movement.Account.Firm() == firm }); err != nil || !reflect.DeepEqual(actual, expected) {
+		actual, err := readAllPages(func(start query.Cursor) (*query.MovementPage, error) {
+			return f.ReadFeed(firm, start, 1+f.Random.IntN(40))
+		})
+		if expected := m.selectMovements(func(movement query.Movement) bool { return movement.Account.Firm() == firm }); err != nil || !reflect.DeepEqual(actual, expected) {
 			return fmt.Errorf("feed of firm %d differs, with %d movements, expected %d: %w", firm, len(actual), len(expected), err)
 		}
 	}
 	for range 60 {
-		query := StatementQuery{Account: ledgertest.NewAccount(protocol.FirmID(f.Random.IntN(ledgertest.FirmCount)), f.Random.Uint64N(4)), ToHeight: f.Random.Uint64N(uint64(len(m.outcomes)) + 1)}
+		query := query.StatementQuery{Account: ledgertest.NewAccount(protocol.FirmID(f.Random.IntN(ledgertest.FirmCount)), f.Random.Uint64N(4)), ToHeight: f.Random.Uint64N(uint64(len(m.outcomes)) + 1)}
 		query.FromHeight = f.Random.Uint64N(query.ToHeight + 2)
 		if err := m.checkStatement(f, query); err != nil {
 			return fmt.Errorf("statement %+v: %w", query, err)
@@ -235,7 +240,7 @@ func (m *model) compareHistory(f *fixture) error {
 	return nil
 }
 
-func (m *model) checkProof(f *fixture, entry *Entry) error {
+func (m *model) checkProof(f *fixture, entry *query.Entry) error {
 	if entry.Transfer == nil {
 		return nil
 	}
@@ -254,11 +259,11 @@ func (m *model) checkProof(f *fixture, entry *Entry) error {
 	return protocol.VerifyMerklePath(m.network, block.Header.EntriesRoot, leaf, proof.Position.Index, block.Header.EntryCount, proof.Path)
 }
 
-func (m *model) checkStatement(f *fixture, query StatementQuery) error {
-	opening, closing := m.getBalanceBefore(query.Account, query.FromHeight), m.getBalanceBefore(query.Account, query.ToHeight+1)
-	actual, err := readAllPages(func(start Cursor) (*MovementPage, error) {
-		query.Start, query.Limit = start, 1+f.Random.IntN(10)
-		statement, err := f.ReadStatement(query)
+func (m *model) checkStatement(f *fixture, request query.StatementQuery) error {
+	opening, closing := m.getBalanceBefore(request.Account, request.FromHeight), m.getBalanceBefore(request.Account, request.ToHeight+1)
+	actual, err := readAllPages(func(start query.Cursor) (*query.MovementPage, error) {
+		request.Start, request.Limit = start, 1+f.Random.IntN(10)
+		statement, err := f.ReadStatement(request)
 		if err != nil {
 			return nil, err
 		}
@@ -267,8 +272,8 @@ func (m *model) checkStatement(f *fixture, query StatementQuery) error {
 		}
 		return &statement.MovementPage, nil
 	})
-	expected := m.selectMovements(func(movement Movement) bool {
-		return movement.Account == query.Account && movement.Position.Height >= query.FromHeight && movement.Position.Height <= query.ToHeight
+	expected := m.selectMovements(func(movement query.Movement) bool {
+		return movement.Account == request.Account && movement.Position.Height >= request.FromHeight && movement.Position.Height <= request.ToHeight
 	})
 	if err == nil && !reflect.DeepEqual(actual, expected) {
 		return fmt.Errorf("it differs, with %d movements, expected %d", len(actual), len(expected))
@@ -377,8 +382,8 @@ func runModelTest(t *testing.T, seed uint64, limits limits, stepCount int) (*fix
 	var earlier []*protocol.Batch
 	for range stepCount {
 		// A chain of speculative executions, with a competing block that must leave no trace.
-		var chain []*Execution
-		var parent *Execution
+		var chain []*execution.Execution
+		var parent *execution.Execution
 		parentHash := f.Head().Hash
 		for range 1 + f.Random.IntN(3) {
 			_, err := f.executeBlock(parent, w.selectBatches(&earlier)...)

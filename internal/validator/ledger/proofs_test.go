@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/ledgertest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -45,8 +46,8 @@ func TestEntryPathIsThatOfTheProof(t *testing.T) {
 		t.Errorf("salt is %s and path is %v, expected those of %+v", salt, path, proof)
 	}
 	for name, index := range map[string]uint32{"an operation": 0, "an index after the last": 2} {
-		if _, _, err := f.GetEntryPath(protocol.Position{Height: height, Index: index}); !errors.Is(err, ErrNotFound) {
-			t.Errorf("error for %s is %v, expected ErrNotFound", name, err)
+		if _, _, err := f.GetEntryPath(protocol.Position{Height: height, Index: index}); !errors.Is(err, blocklog.ErrNotFound) {
+			t.Errorf("error for %s is %v, expected blocklog.ErrNotFound", name, err)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/index"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
 	"github.com/dovetail-clearing/dovetail/internal/validator/store/statetable"
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -66,7 +67,7 @@ func (c *stateChecker) checkStoredState(start, end changelog.Checkpoint, pause t
 			return err
 		}
 	}
-	return ErrClosed
+	return query.ErrClosed
 }
 
 func (c *stateChecker) checkStoredBlock(record *statesync.Record) error {
@@ -145,7 +146,7 @@ func (c *stateChecker) checkStoredBalances(next *protocol.AccountID, pause time.
 			}
 		}
 		if !c.lifecycle.sleep(pause) {
-			return ErrClosed
+			return query.ErrClosed
 		}
 		return nil
 	})

@@ -11,7 +11,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -53,7 +54,7 @@ func (p *Pool) canTakePosition(transaction *protocol.Transaction, isFirstUsed bo
 	if head := p.config.Ledger.Head(); transaction.Expiry <= head.Header.Timestamp || !head.Registry.IsAuthorized(transaction) {
 		return false
 	}
-	if p.config.Ledger.GetAllowances().Get(ledger.GetAllowanceKey(transaction)).IsExhausted(ledger.StageBatching) {
+	if p.config.Ledger.GetAllowances().Get(registry.GetAllowanceKey(transaction)).IsExhausted(execution.StageBatching) {
 		return false
 	}
 	// One used ID decides for a group, and one unused ID that it may use for any other transaction.

@@ -13,7 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -35,7 +35,7 @@ func addBatches(t *testing.T, n *node, network *devnet.Network, firstNumber, cou
 func TestValidatedBlockKeepsItsBatchesUntilItIsApplied(t *testing.T) {
 	inspectNode(t, Options{}, func(n *node, network *devnet.Network) {
 		parentHeader := n.ledger.Head().Header
-		var parentExecution *ledger.Execution
+		var parentExecution *execution.Execution
 		validateChild := func(manifest protocol.Manifest) consensus.ApplyBlock {
 			block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Parent: parentHeader.Hash(n.network)}, Manifest: manifest}}
 			block.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 1)
