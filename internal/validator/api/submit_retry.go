@@ -16,7 +16,7 @@ const outcomeCacheLength = 100_000
 // outcomeCache holds outcomes of the latest blocks, which are durable and visible. A miss proves nothing.
 type outcomeCache = recent.Map[protocol.TransferKey, cachedOutcome]
 
-// cachedOutcome is a ledger.Outcome without its key.
+// cachedOutcome is an execution.Outcome without its key.
 type cachedOutcome struct {
 	contentHash protocol.Hash
 	position    protocol.Position

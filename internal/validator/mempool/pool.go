@@ -20,6 +20,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/site"
 	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
@@ -91,10 +93,10 @@ type Pool struct {
 	waiters       []*waiter
 	refusedCount  uint64
 	// acceptedUse has each bucket as of the latest submission that was accepted here.
-	acceptedUse map[ledger.AllowanceKey]ledger.AllowanceState
+	acceptedUse map[registry.AllowanceKey]execution.AllowanceState
 	// retryBytes has the sums of pendingCharges.
 	pendingCharges []pendingCharge
-	retryBytes     map[ledger.AllowanceKey]int
+	retryBytes     map[registry.AllowanceKey]int
 }
 
 // New starts a Pool with the ledger's pending batches. It spreads nothing until SetValidators.
@@ -107,8 +109,8 @@ func New(config Config) *Pool {
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
 		fetches: make(map[protocol.Hash]context.CancelFunc), inbox: make(chan *dataplane.MessageReceived, maxInboxLength),
-		acceptedUse: make(map[ledger.AllowanceKey]ledger.AllowanceState), gatherTurn: make(chan *gathering, 1), gatherEnd: make(chan struct{}, 1),
-		retryBytes: make(map[ledger.AllowanceKey]int), signatures: signature.NewValidCache(),
+		acceptedUse: make(map[registry.AllowanceKey]execution.AllowanceState), gatherTurn: make(chan *gathering, 1), gatherEnd: make(chan struct{}, 1),
+		retryBytes: make(map[registry.AllowanceKey]int), signatures: signature.NewValidCache(),
 	}
 	p.gatherTurn <- new(gathering)
 	p.ctx, p.cancel = context.WithCancel(context.Background())

@@ -10,7 +10,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
-	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/verify"
 )
@@ -22,10 +23,10 @@ var errSuperseded = errors.New("block is superseded")
 const executionRetryInterval = 20 * time.Millisecond
 
 // executeBlock executes the manifest at height on parentHash, which is the head or an executed descendant of it.
-func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp protocol.Time, manifest protocol.Manifest) (*ledger.Execution, error) {
+func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp protocol.Time, manifest protocol.Manifest) (*execution.Execution, error) {
 	for {
 		head := n.ledger.Head()
-		var execution *ledger.Execution
+		var execution *execution.Execution
 		parent, err := n.obtainParentExecution(head, parentHash, height)
 		if err == nil {
 			execution, err = n.ledger.Execute(parent, timestamp, manifest)
@@ -39,7 +40,7 @@ func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp p
 
 // obtainParentExecution returns nil if parentHash is head. It repeats an execution that was evicted, with
 // the batches that the ledger holds: a download would reveal the seat of buildBlock.
-func (n *node) obtainParentExecution(head *ledger.Head, parentHash protocol.Hash, childHeight uint64) (*ledger.Execution, error) {
+func (n *node) obtainParentExecution(head *execution.Head, parentHash protocol.Hash, childHeight uint64) (*execution.Execution, error) {
 	if head.Hash == parentHash {
 		return nil, nil
 	}
@@ -88,7 +89,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 
 // obtainExecution obtains the batches of block and executes it, unless that has been done. It returns
 // once it has a verdict, the block is superseded, or ctx ends.
-func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *protocol.Block, holders []protocol.ValidatorID) (*ledger.Execution, error) {
+func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *protocol.Block, holders []protocol.ValidatorID) (*execution.Execution, error) {
 	header := &block.Header
 	for {
 		// The retention precedes the download, so the pool can drop no batch between its arrival and the execution.
@@ -121,7 +122,7 @@ func (n *node) obtainExecution(ctx context.Context, hash protocol.Hash, block *p
 }
 
 // executeInSlot waits only for other executions, which never wait for the network.
-func (n *node) executeInSlot(ctx context.Context, block *protocol.Block) (*ledger.Execution, error) {
+func (n *node) executeInSlot(ctx context.Context, block *protocol.Block) (*execution.Execution, error) {
 	select {
 	case n.candidates.executionSlots <- struct{}{}:
 		defer func() { <-n.candidates.executionSlots }()
@@ -144,7 +145,7 @@ func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBloc
 			Hash:              request.Hash,
 			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block, arrivalTime, request.Ancestors...),
 		}, true
-	case verify.GetCause(err) != "" || errors.Is(err, ledger.ErrInvalidBlock) || errors.Is(err, dataplane.ErrInvalidBatch):
+	case verify.GetCause(err) != "" || errors.Is(err, execution.ErrInvalidBlock) || errors.Is(err, dataplane.ErrInvalidBatch):
 		n.logger.Warn("proposed block is invalid", "height", request.Block.Header.Height, "proposer", request.Block.Header.Proposer, "error", err)
 		return consensus.BlockValidated{Hash: request.Hash, Err: err}, true
 	case ctx.Err() == nil && !isSuperseded(err):
@@ -154,16 +155,16 @@ func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBloc
 }
 
 func isMissingBatches(err error) bool {
-	_, isMissing := errors.AsType[*ledger.MissingBatchesError](err)
+	_, isMissing := errors.AsType[*batchstore.MissingBatchesError](err)
 	return isMissing
 }
 
 func isSuperseded(err error) bool {
-	return errors.Is(err, errSuperseded) || errors.Is(err, ledger.ErrStaleExecution)
+	return errors.Is(err, errSuperseded) || errors.Is(err, execution.ErrStaleExecution)
 }
 
 // commitBlock commits the certified child of the head, unless its height is applied already.
-func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, execution *ledger.Execution) error {
+func (n *node) commitBlock(ctx context.Context, block *protocol.CertifiedBlock, execution *execution.Execution) error {
 	n.commitMutex.Lock()
 	defer n.commitMutex.Unlock()
 	height := block.Header.Height
@@ -221,7 +222,7 @@ func (n *replica) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
 
 // applyDownloadedBlock applies a verified block.
 func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
-	execution, err := n.executeDownloadedBlock(ctx, block, batches, func() (*ledger.Execution, error) {
+	execution, err := n.executeDownloadedBlock(ctx, block, batches, func() (*execution.Execution, error) {
 		return n.executeBlock(block.Header.Parent, block.Header.Height, block.Header.Timestamp, block.Manifest)
 	})
 	if err != nil {
@@ -232,8 +233,8 @@ func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.Certifi
 
 // executeDownloadedBlock stores batches and calls execute. The certificate of block covers their signatures.
 func (n *replica) executeDownloadedBlock(
-	ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch, execute func() (*ledger.Execution, error),
-) (*ledger.Execution, error) {
+	ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch, execute func() (*execution.Execution, error),
+) (*execution.Execution, error) {
 	n.ledger.RetainBatches(block.Header.Height, block.Manifest)
 	for ctx.Err() == nil {
 		if err := cmp.Or(parallel.CollectErrors(len(batches), func(index int) error { return n.ledger.AddBatch(batches[index]) })...); err != nil {
