@@ -90,7 +90,8 @@ func (s *Server) submitTransactions(c *call) error {
 		return b.buildRefusal()
 	}
 	err := b.respond(wait)
-	if slices.ContainsFunc(b.outcomes, isPending) {
+	// The code unavailable sends the client elsewhere, and a validator that lags has no CPU time to fill the caches.
+	if slices.ContainsFunc(b.outcomes, func(o wire.Outcome) bool { return isPending(o) && o.Code != wire.CodeUnavailable }) {
 		s.waiters.recordUnanswered()
 	}
 	return err

@@ -42,6 +42,7 @@ func TestValidatorThatCannotDeliverEndsNewAndWaitingSubmissions(t *testing.T) {
 	f.expectProblem(f.post("", f.sign(farExpiry, f.newTransfer(1))), client.CodeUnavailable)
 	f.expectProblem(f.get("/readyz"), client.CodeUnavailable)
 	expectEqual(t, "status of a read", f.get("/v1/accounts/F0-1").status, http.StatusOK)
+	expectEqual(t, "expectsRetries", f.server.waiters.expectsRetries(), false)
 }
 
 func TestExcessIsRefusedBeforeItsBodyArrives(t *testing.T) {
