@@ -153,7 +153,9 @@ func (a *attempt) handleReport(ctx context.Context, report *Outcome) {
 		a.dispatcher.hedgeBudget = min(a.dispatcher.hedgeBudget+hedgeCredit, maxHedgeBudget)
 		if a.isAcknowledged && !a.isRetry {
 			a.dispatcher.latency.addSample(now.Sub(a.sendTime), now)
-			v.answeredSendTime = getLater(v.answeredSendTime, a.sendTime)
+			if v.answeredSendTime = getLater(v.answeredSendTime, a.sendTime); now.Sub(a.sendTime) > maxInclusionAge {
+				a.dispatcher.lastBacklogTime = now
+			}
 		}
 	} else if last := reported.lastAttempt; isCertified && last.isAcknowledged && slices.Contains(reported.attempts, last) {
 		// This report may cancel the last attempt before that repeats it.

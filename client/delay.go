@@ -42,6 +42,10 @@ func drawDelayMargin() time.Duration { return minDelayMargin + rand.N(maxDelayMa
 // It only compares validators, so a delay of the whole ledger moves nothing.
 func (d *dispatcher) compareDelays(now time.Time) {
 	maxOwnDelay, margin, checkedSendTime := time.Duration(math.MaxInt64), fallbackDelay+drawDelayMargin(), d.checkedSendTime
+	// Backlogs drain at different rates, and a copy would only lengthen them.
+	if now.Sub(d.lastBacklogTime) < slowPeriod {
+		checkedSendTime = time.Time{}
+	}
 	for _, v := range d.validators {
 		d.checkedSendTime = getLater(d.checkedSendTime, v.answeredSendTime)
 		if v.currentDelay = 0; !d.timing.comparesDelays {

@@ -43,6 +43,8 @@ type dispatcher struct {
 
 	// checkedSendTime is the latest answeredSendTime of any validator at the previous check.
 	checkedSendTime time.Time
+	// lastBacklogTime is that of the latest outcome that took over maxInclusionAge without a retry.
+	lastBacklogTime time.Time
 
 	timing      probeTiming
 	head        ledgerHead

@@ -70,6 +70,7 @@ type modelValidator struct {
 	height                     uint64
 	capacity                   int // of queue, if above 0
 	queue                      []queuedTransfer
+	blockLimit                 int // its transfers in a block, if above 0
 	// receivedCount counts the transfers in its requests.
 	receivedCount int
 }
@@ -152,7 +153,8 @@ func (m *model) certifyBlock() {
 		if !v.isCutOff {
 			v.height = max(v.height, m.height-v.lagBlocks)
 		}
-		for len(v.queue) > 0 && !v.isFrozen && !v.isMute && !v.isCutOff && time.Since(v.queue[0].arrivalTime) >= modelCutoff+v.broadcastDelay && (m.blockLimit == 0 || count < m.blockLimit) {
+		endLength := max(len(v.queue)-cmp.Or(v.blockLimit, len(v.queue)), 0)
+		for len(v.queue) > endLength && !v.isFrozen && !v.isMute && !v.isCutOff && time.Since(v.queue[0].arrivalTime) >= modelCutoff+v.broadcastDelay && (m.blockLimit == 0 || count < m.blockLimit) {
 			if _, isCertified := m.positions[v.queue[0].id]; !isCertified {
 				m.positions[v.queue[0].id] = protocol.Position{Height: m.height, Index: uint32(count)}
 				count++

@@ -88,3 +88,13 @@ func TestDistantFallbacksHeadersAreFetchedConcurrentlyAndVerifiedOnce(t *testing
 		m.update(func() { expectAtMost(t, "verified blocks", m.verifiedBlockCount, int(m.height)) })
 	})
 }
+
+func TestBacklogThatDrainsUnevenlyAtShortRoundsIsNotHedged(t *testing.T) {
+	t.Parallel()
+	runModelAtInterval(t, 2, 2, shortRoundInterval, func(t *testing.T, m *model) {
+		m.schedule(3*time.Second, func() { m.isHalted = true })
+		m.schedule(13*time.Second, func() { m.isHalted, m.validators[0].blockLimit, m.validators[1].blockLimit = false, 750, 500 })
+		m.sendLoad(2000, 25*time.Second)
+		expectAtMost(t, "repeated transfers", m.receivedCount-50_000, 0)
+	})
+}

@@ -24,7 +24,8 @@ All but a few of the slowest 5% were sent in the 6 s after the step.
 
 ## Changes
 
-All but the first two apply only at rounds of at most 500 ms, so a halt or an overload, which lengthens rounds, causes no more hedges than before.
+All but the first two apply only at rounds of at most 500 ms, so an overload, which lengthens rounds, causes no more hedges than before.
+The drain after a halt has short rounds, and at first repeated 9,300 of 50,000 transfers in the model, because one validator's backlog overtook another's. Overtaking now counts only 5 s after the latest outcome that took over 2.5 s, and none is repeated.
 
 | Change | Its own effect, in `client/slow_validator_test.go` unless stated |
 | --- | --- |
