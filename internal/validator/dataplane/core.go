@@ -131,7 +131,7 @@ func (c *Core) handleTick(event Tick) {
 	if c.now >= c.getMaintenanceTime() {
 		c.maintainParts()
 	}
-	c.sites.maintain()
+	c.sites.sendSiteNotices()
 }
 
 // GetDeadline returns when the next Tick is due.
@@ -160,9 +160,9 @@ func (c *Core) maintainParts() {
 		// This validator's own broadcasts avoid the relays that are silent here, and no batcher can feign their loss.
 		deliveryRatio: max(conditions.deliveryRatio, conditions.ownDeliveryRatio),
 	})
-	c.reception.maintain()
-	c.pulls.maintain()
-	c.subscriptions.maintain()
+	c.reception.maintainBroadcasts()
+	c.pulls.maintainPulls()
+	c.subscriptions.maintainSubscriptions()
 	c.maintainBatches()
 	c.startSweep()
 	c.maintainSending()

@@ -96,7 +96,7 @@ func (t *pulls) handleBatchNotice(sender *peer, notice *BatchNotice) {
 	}
 }
 
-func (t *pulls) maintain() {
+func (t *pulls) maintainPulls() {
 	t.ordered = slices.DeleteFunc(t.ordered, func(p *pull) bool { return p.isClosed })
 	for _, p := range t.ordered {
 		t.advance(p)

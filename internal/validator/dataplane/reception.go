@@ -381,8 +381,8 @@ func (r *reception) finishAssembly(a *assembly, state assemblyState) {
 	r.limits.addHeldCharge(a.sender, -computeCharge(a.Length))
 }
 
-// maintain repairs, measures and retires broadcasts.
-func (r *reception) maintain() {
+// maintainBroadcasts repairs, measures and retires broadcasts.
+func (r *reception) maintainBroadcasts() {
 	// A validator that is behind sees the manifests late, so recordCertified misses that its workers verify certified batches.
 	if r.subscriptions.lagBlockCount > 1 && r.validation.getLongestWait(r.now) > queueTarget {
 		r.markOutpaced()

@@ -199,7 +199,7 @@ func (s *sites) handleUnsubscribe(sender *peer, message *Unsubscribe) {
 	s.subscriptions.recordLease(sender, message)
 }
 
-// getHeartbeatTime returns when maintain next has work.
+// getHeartbeatTime returns when sendSiteNotices next has work.
 func (s *sites) getHeartbeatTime() time.Duration {
 	if s.announced.Site == "" || s.self == nil {
 		return never
@@ -207,8 +207,8 @@ func (s *sites) getHeartbeatTime() time.Duration {
 	return s.heartbeatTime + site.HeartbeatInterval
 }
 
-// maintain tells the siblings that this validator runs, and every relay which of them it suspects.
-func (s *sites) maintain() {
+// sendSiteNotices tells the siblings that this validator runs, and every relay which of them it suspects.
+func (s *sites) sendSiteNotices() {
 	if s.now < s.getHeartbeatTime() {
 		return
 	}

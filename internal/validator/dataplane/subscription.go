@@ -58,11 +58,11 @@ func (s *subscriptions) updateLag(blockCount uint64) {
 	case !s.isUnsubscribed && blockCount >= 3*threshold:
 		s.isUnsubscribed, s.nextRenewalTime = true, s.now
 		s.counters.Unsubscriptions++
-		s.maintain()
+		s.maintainSubscriptions()
 	}
 }
 
-func (s *subscriptions) maintain() {
+func (s *subscriptions) maintainSubscriptions() {
 	if s.isUnsubscribed && s.now >= s.nextRenewalTime {
 		s.nextRenewalTime = s.now + leaseRenewalInterval
 		s.emit(Broadcast{Message: &Unsubscribe{}})
