@@ -88,12 +88,17 @@ func TestUnapprovedGroupDoesNotRevealAnIDWhileTheArchiveIsDown(t *testing.T) {
 	expectEqual(t, "answer for an unused ID", f.probeID(f.newID(), f.newID()), answer)
 }
 
-// silentPeers never send a block.
+// silentPeers never send a block or its rows.
 type silentPeers struct{ trustingPeers }
 
 func (silentPeers) FetchBlock(ctx context.Context, _ uint64) (*protocol.CertifiedBlock, []*protocol.Batch, error) {
 	<-ctx.Done()
 	return nil, nil, ctx.Err()
+}
+
+func (silentPeers) FetchRowPart(ctx context.Context, _, _ uint64, _ func([]byte) error) error {
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 // Any firm can make a connector read such an ID, with a recall.
