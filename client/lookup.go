@@ -55,11 +55,9 @@ func (c *Client) SearchTransfers(ctx context.Context, firm protocol.FirmID, ids 
 }
 
 func (c *Client) observeLookup(result *LookupResponse) {
-	height := result.Height
 	for index := range result.Transfers {
-		height = max(height, result.Transfers[index].Position.Height)
 		c.recordReturnedRecord(&result.Transfers[index])
 	}
-	c.observeHeight(height)
+	c.observeHeight(result.Height)
 	c.observeLedgerTime(result.LedgerTime)
 }

@@ -100,7 +100,8 @@ func (c *Client) recordReturnedOutcome(outcome *Outcome) {
 		id.isUnknown = true
 		id.acceptedCount++ // no refusal undoes this
 	case id.isUnknown && (outcome.HasPosition() || outcome.Code == CodeIDConflict):
-		id.isUnknown, id.hasPosition = false, true
+		delete(c.unresolved, outcome.Key())
+		return
 	case id.isUnknown && outcome.Status == StatusExpired:
 		id.isUnknown, id.isRetryRefused = false, false
 	default:
@@ -114,6 +115,8 @@ func (c *Client) recordReturnedRecord(record *TransferRecord) {
 	if record.Status == StatusPending {
 		return
 	}
+	// Once the ID is released, only min_height keeps a validator without its position from refusing a retry.
+	c.observeHeight(record.Position.Height)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordReturnedOutcome(&Outcome{Firm: record.Firm, ID: record.ID, Status: record.Status, Position: record.Position})
