@@ -148,3 +148,30 @@ func TestOrderHoldsWithoutPredecessorsInVersion4(t *testing.T) {
 		f.newConnector(0).requireBatchOutcomes(expected, payments...)
 	})
 }
+
+// The connector reports that a refused transaction has no effect, and releases its charge to the daily limit.
+func TestRefusedSuccessorIsNotSentAgain(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		unrelated := require.Value(f.newClient(0).Sign(protocol.Transfer{ID: client.NewTransferID(), Debit: protocol.NewAccountID(0, 2), Credit: protocol.NewAccountID(0, 3), Currency: usd, Amount: 1}))
+		var isChanged atomic.Bool
+		payer := f.newInterceptedConnector(0, func(request *http.Request) error {
+			if !strings.HasSuffix(request.URL.Path, "/transactions") || isChanged.Swap(true) {
+				return nil
+			}
+			// The first transaction is lost, so a block skips the second. The validator refuses the third.
+			var submitted wire.SubmitRequest
+			require.NoError(f, json.UnmarshalRead(request.Body, &submitted))
+			third := submitted.Transactions[2]
+			submitted.Transactions[0], third[len(third)-2] = unrelated.Encoded, third[len(third)-2]^1
+			body := require.Value(json.Marshal(&submitted))
+			request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+			return nil
+		})
+		payments := []string{buildPayment("first", "F1-1", "1"), buildQueueable("second", "2", "normal", time.Hour), buildPayment("third", "F1-1", "4")}
+		payer.requireBatchOutcomes("settled, settled, pending unavailable", payments...)
+		if time.Sleep(10 * time.Second); f.getReceivedAmount(1, 1) != 300 {
+			f.Fatalf("the payee received %d, expected 300 without the refused payment", f.getReceivedAmount(1, 1))
+		}
+		payer.requireBatchOutcomes("settled, settled, settled", payments...)
+	})
+}

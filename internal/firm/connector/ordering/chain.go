@@ -91,10 +91,10 @@ type chainRun struct {
 	positionCount, linkIndex int
 }
 
-// submitRemainder sends the links from linkIndex on. It returns errResend if one of them has no outcome soon after its predecessor's.
+// submitRemainder sends the links from linkIndex to before findRefusedLink. It returns errResend if one of them has no outcome soon after its predecessor's.
 func (r *chainRun) submitRemainder(ctx context.Context) error {
 	firstIndex := r.linkIndex
-	links := r.links[firstIndex:]
+	links := r.links[firstIndex:r.findRefusedLink()]
 	transactions := make([]*protocol.Transaction, len(links))
 	if err := lookup.ForEachIndex(len(links), func(index int) (err error) {
 		if transactions[index] = links[index].transaction; links[index].predecessor != (protocol.TransferID{}) {
@@ -137,6 +137,20 @@ func (r *chainRun) submitRemainder(ctx context.Context) error {
 		return errResend
 	}
 	return err
+}
+
+// findRefusedLink returns the index of the first link after linkIndex with an outcome without a position, or the number of links.
+// onOutcome has learned that it has no effect, which a new signature could contradict.
+func (r *chainRun) findRefusedLink() int {
+	for index := r.linkIndex + 1; index < len(r.links); index++ {
+		next := &r.links[index]
+		if slices.ContainsFunc(r.outcomes[next.offset:][:len(next.transaction.Transfers)], func(outcome client.Outcome) bool {
+			return outcome.Status != client.StatusPending && !hasPosition(&outcome)
+		}) {
+			return index
+		}
+	}
+	return len(r.links)
 }
 
 // recordOutcome ignores a transfer that an earlier submission has decided.
