@@ -105,8 +105,8 @@ func (p *payer) sendPrefix(admitted *admission, sequence []*payment, maxCount in
 	count, send := countSharingPayments(prefix), sendFunc(p.ledger.SendInOrder)
 	if count < len(prefix) {
 		// After an error, one transaction keeps the order too.
-		if allowsPredecessors, err := p.readPredecessorSupport(); allowsPredecessors {
-			if chain, chainedCount := p.buildChain(prefix); chain != nil {
+		if status, err := p.readStatus(); err == nil && status.ProtocolVersion.Rules().AllowsPredecessors {
+			if chain, chainedCount := p.buildChain(prefix, time.Duration(status.RoundIntervalMillis)*time.Millisecond); chain != nil {
 				p.followPayments(prefix[:chainedCount], chain.Submit)
 				return chainedCount
 			}
@@ -121,16 +121,15 @@ func (p *payer) sendPrefix(admitted *admission, sequence []*payment, maxCount in
 	return count
 }
 
-func (p *payer) readPredecessorSupport() (bool, error) {
+func (p *payer) readStatus() (*client.Status, error) {
 	ctx, cancel := context.WithTimeout(p.lifetime, lookup.ReadTimeout)
 	defer cancel()
-	status, err := p.ledger.GetStatus(ctx)
-	return err == nil && status.ProtocolVersion.Rules().AllowsPredecessors, err
+	return p.ledger.GetStatus(ctx)
 }
 
 // buildChain returns the chain of the first paymentCount payments of sequence, which end before any that cannot be signed. It is nil if
 // that leaves one transaction or none, or if the ledger cannot be read.
-func (p *payer) buildChain(sequence []*payment) (_ *ordering.Chain, paymentCount int) {
+func (p *payer) buildChain(sequence []*payment, roundInterval time.Duration) (_ *ordering.Chain, paymentCount int) {
 	var groups [][]*payment
 	for len(sequence) > 0 {
 		count := countSharingPayments(sequence)
@@ -152,7 +151,7 @@ func (p *payer) buildChain(sequence []*payment) (_ *ordering.Chain, paymentCount
 	for _, transaction := range transactions {
 		paymentCount += len(transaction.Transfers)
 	}
-	chain, _ := ordering.NewChain(ctx, p.ledger, transactions)
+	chain, _ := ordering.NewChain(ctx, p.ledger, transactions, roundInterval)
 	return chain, paymentCount
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// resendDelay lets the other outcomes of a block arrive, which may come from other validators.
-const resendDelay = 200 * time.Millisecond
+// A repetition waits for this part of a round. That lets the other outcomes of a block arrive, and leaves time to reach the next block.
+const resendDelayDivisor = 10
 
 var (
 	errResend      = errors.New("a block may have skipped the transaction")
@@ -23,8 +23,9 @@ var (
 // Chain is transactions that take positions in order, because each names a transfer of the previous one as its predecessor.
 // It needs protocol.Rules.AllowsPredecessors. See journal/decisions/predecessors.md.
 type Chain struct {
-	ledger *client.Client
-	links  []link
+	ledger      *client.Client
+	links       []link
+	resendDelay time.Duration
 }
 
 type link struct {
@@ -36,9 +37,9 @@ type link struct {
 }
 
 // NewChain links signed transactions of one firm. An ID that has a position shows nothing about its transaction, so it is no predecessor.
-func NewChain(ctx context.Context, ledger *client.Client, transactions []*protocol.Transaction) (*Chain, error) {
+func NewChain(ctx context.Context, ledger *client.Client, transactions []*protocol.Transaction, roundInterval time.Duration) (*Chain, error) {
 	var ids []protocol.TransferID
-	chain := &Chain{ledger: ledger, links: make([]link, len(transactions))}
+	chain := &Chain{ledger: ledger, links: make([]link, len(transactions)), resendDelay: roundInterval / resendDelayDivisor}
 	for index, transaction := range transactions {
 		chain.links[index] = link{transaction: transaction, offset: len(ids)}
 		for _, transfer := range transaction.Transfers {
@@ -125,7 +126,7 @@ func (r *chainRun) submitRemainder(ctx context.Context) error {
 			cancel(errChainBroken)
 		case r.positionCount > previousCount && r.linkIndex > firstIndex && r.links[r.linkIndex].predecessor != (protocol.TransferID{}):
 			stopTimer()
-			resendTimer = time.AfterFunc(resendDelay, func() { cancel(errResend) })
+			resendTimer = time.AfterFunc(r.resendDelay, func() { cancel(errResend) })
 		}
 	})
 	switch {
