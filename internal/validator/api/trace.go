@@ -11,8 +11,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// readsPerTrace is the charge for a search of the timeline.
-const readsPerTrace = 100
+// readsPerTrace is the charge for a search of the timeline, which takes up to 18 ms. It allows a firm 10 a second.
+const readsPerTrace = 1000
 
 // TraceSource has the records behind a transfer's trace. The server adds its acceptances and answers to Log.
 type TraceSource struct {

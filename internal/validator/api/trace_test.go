@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/client/wire"
@@ -24,4 +25,19 @@ func TestTraceHasTheTimeOfTheHeadAndIsOnlyForThePayer(t *testing.T) {
 	payee := f.connectTLS(f.secrets.Firms[transaction.Transfers[0].Credit.Firm()].Access)
 	expectEqual(t, "status of the payee's read of the record", f.request(payee, path, nil).status, http.StatusOK)
 	f.expectProblem(f.request(payee, path+"/trace", nil), client.CodeForbidden)
+}
+
+// A search of a full log takes 18 ms, at any validator that a firm selects.
+func TestTracesOfAFirmTakeAtMostAFifthOfACore(t *testing.T) {
+	const searchTime, traceCount = 18 * time.Millisecond, 25
+	f := newFixture(t)
+	payer, path := f.connectTLS(f.secrets.Firms[0].Access), "/v1/transfers/0/"+client.NewTransferID().String()+"/trace"
+	startTime := time.Now()
+	for range traceCount {
+		expectEqual(t, "status", f.request(payer, path, nil).status, http.StatusOK)
+	}
+	const burstTime = 2 * time.Second
+	if elapsed, expected := time.Since(startTime), 5*searchTime*traceCount-burstTime; elapsed < expected {
+		t.Errorf("%d traces took %s, expected at least %s", traceCount, elapsed, expected)
+	}
 }

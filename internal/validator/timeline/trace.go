@@ -182,7 +182,7 @@ func (a *analysis) explainBatching(waitEnd protocol.Time) {
 		a.addDelay(wire.CauseRepeatedBatch, cmp.Or(a.batchTime, pendingEnd, a.requeueTime)-a.firstBatchTime,
 			"A batch with it did not reach enough validators, or no block listed it, so this validator sent it again. Repetitions: %d.", a.requeueCount)
 	}
-	a.addStageDelay(wire.CauseLateProposal, interval{a.batchTime, cmp.Or(a.Proposed, pendingEnd)}, a.maxRoundWait, "Blocks passed without its batch: they were full, or the batch spread slowly.")
+	a.addStageDelay(wire.CauseLateProposal, interval{a.batchTime, cmp.Or(a.Proposed, pendingEnd)}, a.maxRoundWait, "Blocks passed without it: they were full, its batch spread slowly, or its predecessor had no position yet.")
 }
 
 func (a *analysis) explainBlock() {
