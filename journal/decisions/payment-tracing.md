@@ -48,5 +48,5 @@ with a frame of this code or of OpenTelemetry, in one run of 8 to 10 s. It omits
 
 Whole-process figures cannot resolve that. Three alternating runs at 5,000/s, with the first limit, took these µs a payment: 73, 73 and 71 before; 65, 80 and 74 without an endpoint; 72, 74 and 84 with spans.
 
-In microbenchmarks, a forwarded transfer that shares nothing costs a validator 0.37 µs, or 1.9% of its 20 µs, and a search of a full log 18 ms.
+In microbenchmarks, a forwarded transfer that shares nothing costs a validator 0.37 µs, or 1.9% of its 20 µs, and a search of a full log 18 ms. At the first charge of 100 records, any firm could thus use 1.8 cores of a validator; it is now 1,000.
 A request costs the connector 0.2 µs without an endpoint, 0.7 µs if it is over the limit, and 16 µs if it is sampled.

@@ -22,7 +22,7 @@ A faulty proposer can only delay a chain: each block that has its next transacti
 
 ## The connector
 
-`ordering.Chain` submits all transactions at once. If one has no outcome 200 ms after its predecessor's, it signs the rest again. It repeats only after progress, so at most once for each transaction.
+`ordering.Chain` submits all transactions at once. If one has no outcome a tenth of a round after its predecessor's, it signs the rest again. It repeats only after progress, so at most once for each transaction.
 
 - **An ID that was paid earlier is no predecessor,** because its successor could overtake the rest of that transaction. One lookup of the request's IDs precedes the chain. Two connectors with the same request may split it differently, and each ID still follows all earlier ones.
 - **A transaction that expires or is refused** leaves the later payments `pending`, and a retry continues them.
@@ -42,5 +42,12 @@ A faulty proposer can only delay a chain: each block that has its next transacti
 
 **Cost.** At 250 ms, 3 MB take several rounds to spread, and the rest of a chain is sent again whenever a block has a successor without its predecessor. So the request takes five to ten rounds, and a funded one about twice as long as before.
 A proposer that leaves a batch out until it can list the predecessors would avoid that. A delay of 50 ms instead of 200 changed the medians to 1.1 and 1.2 s, but not the worst case, and would repeat more chains whose outcomes come from distant validators.
+
+**The review** made the delay a tenth of a round. For 5,000 funded JSON payments at 250 ms, in virtual time, 30 requests took 0.85 to 1.87 s, median 0.87, against 1.11 to 1.50 s, median 1.35, with 200 ms.
+Both upload 2.2 times the request's bytes. A delay of 400 ms uploads 1.3 times, and takes 1.6 s. One HTTP request for the whole chain did not prevent the skips, so the batches overtake each other after the API.
+It also fixed two bugs:
+
+- A repetition signed a later transaction again after a validator had refused it. The connector had already released its charge to the daily limit, and it then settled. A repetition now ends before it.
+- A repetition cancels a submission, which leaves its IDs unknown in the client. Such an ID stayed in memory for at least 12 minutes after its position: about 4,000 for each request above, and now none.
 
 A block of 100,000 plain transfers on one core (`BenchmarkPruning`, six alternating runs on a shared host) took 75 to 93 ms before and 76 to 91 ms after.

@@ -103,9 +103,9 @@ export const transferCodec: Codec<Transfer> = {
   },
 };
 
-/** A transaction's fields after the format version, up to `expiry_ms`. */
 export const predecessorCodec = defineStruct({ id, nonce: u32 });
 
+/** A transaction's fields after the format version, up to `expiry_ms`. */
 export const transactionPrefixCodec = defineStruct({ network_tag: defineBytes(4), firm: u16, public_key: ed25519Key, expiry_ms: time });
 
 export const resultCodec = defineEnum([
