@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
@@ -27,12 +29,15 @@ func readChildTimerSlack(t *testing.T, validatorCount int) time.Duration {
 func TestOnlyOvercommittedCoresGetTimerSlack(t *testing.T) {
 	cores, err := listCores()
 	require.NoError(t, err)
-	expected := minBatchScheduledPerCore * timerSlackPerValidator
-	if slack := readChildTimerSlack(t, minBatchScheduledPerCore*len(cores)); slack != expected {
-		t.Errorf("timer slack is %s, expected %s", slack, expected)
+	// A child inherits the slack of this process, which package timerslack has raised.
+	inherited := time.Duration(require.Value(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)))
+	const validatorsPerCore = 2 * minBatchScheduledPerCore
+	expected := validatorsPerCore * timerSlackPerValidator
+	if slack := readChildTimerSlack(t, validatorsPerCore*len(cores)); slack != expected || slack == inherited {
+		t.Errorf("timer slack is %s, expected %s instead of the inherited %s", slack, expected, inherited)
 	}
-	if slack := readChildTimerSlack(t, 2*len(cores)); slack >= 2*timerSlackPerValidator {
-		t.Errorf("timer slack is %s with two validators on each core, expected the default", slack)
+	if slack := readChildTimerSlack(t, 2*len(cores)); slack != inherited {
+		t.Errorf("timer slack is %s with two validators on each core, expected the inherited %s", slack, inherited)
 	}
 }
 
