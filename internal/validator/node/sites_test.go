@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/validator/node"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport/transporttest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -68,28 +70,49 @@ func TestValidatorsFindTheirSiteAndItsFaults(t *testing.T) {
 	})
 }
 
-// The siblings that withhold still send heartbeats, so nobody suspects them.
+// restartAndListTransports restarts each validator in turn.
+func restartAndListTransports(c *nodetest.Cluster) []*transport.Transport {
+	transports := make([]*transport.Transport, len(c.Endpoints))
+	for _, id := range c.ListValidators() {
+		c.Restart(id, func(_ protocol.ValidatorID, options *node.Options) {
+			options.WrapTransport = func(inner transport.Messenger) transport.Messenger {
+				transports[id] = inner.(*transport.Transport)
+				return inner
+			}
+		})
+		time.Sleep(nodetest.RoundInterval)
+	}
+	time.Sleep(3 * nodetest.RoundInterval)
+	return transports
+}
+
+// A transport without siblings passes no consensus message on. Its heartbeats continue, so nobody suspects it.
 func TestRoundsContinueWhileSiblingsWithholdConsensusMessages(t *testing.T) {
 	t.Parallel()
-	const siteSize, siteCount, roundCount, maxHeartbeatBytes = 3, 4, 12, 100
+	const siteSize, siteCount, roundCount = 4, 5, 12
 	spec, sites := devnet.NewSpec(siteSize*siteCount), make(map[protocol.ValidatorID]string)
 	for index := range spec.Validators {
 		spec.Validators[index].Firm, sites[protocol.ValidatorID(index)] = protocol.FirmID(index/siteSize), "london"
 	}
 	nodetest.RunSites(t, spec, sites, func(t *testing.T, c *nodetest.Cluster) {
 		c.Links.SetConditions(transporttest.Conditions{Delay: 5 * time.Millisecond})
-		for name, withholdingCount := range map[string]int{"one member": 1, "every member": siteSize} {
-			c.Links.SetFilter(func(from, to int, data []byte) bool {
-				return from/siteSize != to/siteSize || from%siteSize >= withholdingCount || len(data) <= maxHeartbeatBytes
-			})
-			const passes = `dovetail_site_consensus_passes_total{result="sent"}`
-			passCount := c.ReadMetric(0, passes)
+		transports := restartAndListTransports(c)
+		if c.ReadMetric(0, `dovetail_site_consensus_passes_total{result="sent"}`) == 0 {
+			t.Error("validator 0 passes nothing on")
+		}
+		for _, withholdingCount := range []int{1, siteSize} {
+			for id, member := range transports {
+				if id%siteSize < withholdingCount {
+					member.SetSiblings(nil)
+				}
+			}
+			before := transports[0].GetStats()
 			blockCount, gap := c.MeasureBlockGaps(1, roundCount*nodetest.RoundInterval)
 			if blockCount < roundCount-1 || gap > 2*nodetest.RoundInterval {
-				t.Errorf("while %s of each site withholds, %d blocks have a gap of %v, expected one in each round", name, blockCount, gap)
+				t.Errorf("while %d members of each site withhold, %d blocks have a gap of %v, expected one in each round", withholdingCount, blockCount, gap)
 			}
-			if c.ReadMetric(0, passes) < passCount+roundCount {
-				t.Errorf("while %s of each site withholds, validator 0 got too few envelopes", name)
+			if after := transports[0].GetStats(); after.SentPasses != before.SentPasses || after.RefusedPasses < before.RefusedPasses+roundCount {
+				t.Errorf("validator 0 sent %d passes and withheld %d, expected none and some in each round", after.SentPasses-before.SentPasses, after.RefusedPasses-before.RefusedPasses)
 			}
 		}
 	})

@@ -47,6 +47,8 @@ type siteTable struct {
 // siteMembership is a peer's part of siteTable.
 type siteMembership struct {
 	remoteSite *Site
+	// keyOffset differs between sites. Otherwise faulty members at one index of each site would withhold the same messages from all of them.
+	keyOffset uint64
 	// servedBroadcast is the latest broadcastCount whose message was queued for the peer or for its distributor.
 	servedBroadcast uint64
 	// passDebt is the bytes of the peer's passed messages that its rate had not covered at passTime.
@@ -64,7 +66,7 @@ func (t *Transport) SetRemoteSites(remoteSites []Site) {
 	for index := range remoteSites {
 		for _, id := range remoteSites[index].Members {
 			if p := t.findPeer(id); p != nil {
-				p.remoteSite = &remoteSites[index]
+				p.remoteSite, p.keyOffset = &remoteSites[index], uint64(index)
 			}
 		}
 	}
@@ -83,7 +85,7 @@ func (t *Transport) BroadcastThroughSites(message []byte, options SiteBroadcast)
 	t.sites.broadcastCount++
 	for _, p := range peers {
 		if p.servedBroadcast != t.sites.broadcastCount && p.remoteSite != nil && p.acceptsSeal() && len(message) <= maxSiteMessageBytes {
-			t.sendEnvelope(p.remoteSite, message, options.Key)
+			t.sendEnvelope(p.remoteSite, message, options.Key+p.keyOffset)
 		}
 		if p.servedBroadcast != t.sites.broadcastCount {
 			t.enqueueMessage(Consensus, p, direct)

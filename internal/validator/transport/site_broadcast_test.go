@@ -93,6 +93,17 @@ func TestBroadcastEntersASiteOnceAndKeepsItsOrigin(t *testing.T) {
 	})
 }
 
+func TestSitesGetOneMessageThroughMembersAtDifferentIndexes(t *testing.T) {
+	runSiteFixture(t, func(f *siteFixture) {
+		first, second := []protocol.ValidatorID{1, 2}, []protocol.ValidatorID{3, 4}
+		f.members[siteOriginID].SetRemoteSites([]Site{{Members: first, Distributors: first}, {Members: second, Distributors: second}})
+		f.members[siteOriginID].BroadcastThroughSites([]byte("vote"), SiteBroadcast{})
+		if recipients := f.movePackets(siteOriginID); !slices.Equal(recipients, []int{1, 4}) {
+			f.t.Errorf("the distributors are %v, expected validators 1 and 4", recipients)
+		}
+	})
+}
+
 func TestDistributorCannotForgeRedirectOrReplayAMessage(t *testing.T) {
 	runSiteFixture(t, func(f *siteFixture) {
 		sendPass := func(to protocol.ValidatorID, pass []byte) {
