@@ -36,16 +36,26 @@ The drain after a halt has short rounds, and at first repeated 9,300 of 50,000 t
 | A request is hedged once it and its validator are 400 ms late, and hedges use the fastest validators | See below |
 | The age of an open probe or of an unacknowledged request counts as a delay | A starved validator took 0.8 s for a probe and 1.4 s for a refusal, while its outcomes kept it from counting as silent |
 
-Twelve real validators on two cores carried 1,500 transfers/s for 16 s. The largest firm's two gateways had a third core, and for 7 s were stopped for 91% of each 40 ms. The runs alternated, except the last row's.
+Twelve real validators on two cores carried 1,500 transfers/s for 16 s. The largest firm's two gateways had a third core, and for 7 s were stopped for 91% of each 40 ms. The builds mostly alternated, on a busy host; the third run of the first row had the busiest.
 
 | Build | p99, s | Maximum, s |
 | --- | --- | --- |
-| 78b6c6ec | 2.7, 3.1 | 7.7, 4.4 |
+| 78b6c6ec | 2.7, 3.1, 5.0 | 7.7, 4.4, 8.1 |
 | The first four changes | 2.3, 3.0 | 5.2, 3.3 |
 | And the hedge at 400 ms | 2.3, 1.9, 3.0 | 2.8, 2.6, 3.3 |
-| All | 1.5, 1.6 | 2.3, 2.4 |
+| All | 1.5, 1.6, 1.7, 1.7 | 2.3, 2.4, 2.4, 2.1 |
+
+The last two runs of that row also have the changes to [a site that has fallen behind](starved-validators.md#a-site-that-has-fallen-behind). On the same network, one run each, before and after:
+a halt of 7 s had a p99 of 9.6 and 9.4 s with 39,684 and 39,867 accepted transactions, and 2 s rounds under 300 ms of jitter had 3.44 s in both, with no repeated transfer.
 
 **A lookup instead of a hedge** was rejected by reasoning. A lagging validator also broadcasts late, so a lookup would miss about half of the delay. A hedge of a certified or batched transfer is a lookup, and only its target pays for it.
 So a test no longer expects a lag of three blocks to repeat nothing. It expects that of one block, and at most the open transfers at three.
 
 **A wrong guess** was that proofs made the fallback slow. They are a quarter of a hedge's cost, and the signature is more.
+
+## What stands in the way
+
+- The slow seconds of the whole ledger after a step of load, which are the third cause above.
+- A transfer is hedged at an age of about 0.8 s at best, and one that was not broadcast then needs another 0.6 s. So a starved gateway's open transfers cannot finish within 1 s.
+- The first hedge can go to a gateway on the same starved host, before that one shows a delay. Those transfers are the maximum above.
+- A fallback receives the rate of a gateway and the cost of proofs, so two of them may not carry the largest firm of `national-2000`.
