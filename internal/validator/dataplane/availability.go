@@ -17,8 +17,8 @@ const (
 	confirmedPercent = 80
 	// An excess of decisiveMargin answers on one side is unlikely to be chance.
 	decisiveMargin = 4
-	// A sender whose trusted batch is refuted is not trusted for distrustDuration.
-	distrustDuration = time.Minute
+	// A sender whose trusted batch is refuted is not trusted for senderPenaltyDuration.
+	senderPenaltyDuration = time.Minute
 	// While no batch is in doubt, one sample in slowQueryInterval is enough.
 	slowQueryInterval = 250 * time.Millisecond
 	// maxQueriesPerSample messages cover a backlog of batches.
@@ -70,7 +70,7 @@ type availability struct {
 	// queries await their reply, and are in send order.
 	queries      []*query
 	lastNonce    uint32
-	distrustEnds table[protocol.ValidatorID, time.Duration]
+	penaltyEnds  table[protocol.ValidatorID, time.Duration]
 	sampleTime   time.Duration
 	arrivedBytes meter
 }
@@ -87,7 +87,7 @@ type query struct {
 func (a *availability) addBatch(held *heldBatch, listableTime, spread time.Duration) {
 	a.arrivedBytes.add(a.now, held.byteCount)
 	held.evidence = evidence{listableTime: never, queryTime: distantPast}
-	if listableTime != never && !a.isDistrusted(held.sender) {
+	if listableTime != never && !a.isPenalized(held.sender) {
 		held.evidence = evidence{listableTime: listableTime, queryTime: listableTime + spread/2, isTrusted: true}
 	}
 }
@@ -99,13 +99,13 @@ func (a *availability) requireConfirmation(held *heldBatch) {
 	}
 }
 
-func (a *availability) distrustSender(sender *peer) {
-	*a.distrustEnds.obtain(sender.id) = a.now + distrustDuration
+func (a *availability) penalizeSender(sender *peer) {
+	*a.penaltyEnds.obtain(sender.id) = a.now + senderPenaltyDuration
 }
 
-// isDistrusted returns false for a nil sender.
-func (a *availability) isDistrusted(sender *peer) bool {
-	return sender != nil && a.now < *a.distrustEnds.obtain(sender.id)
+// isPenalized returns false for a nil sender.
+func (a *availability) isPenalized(sender *peer) bool {
+	return sender != nil && a.now < *a.penaltyEnds.obtain(sender.id)
 }
 
 func (a *availability) isListable(now time.Duration, held *heldBatch) bool {
@@ -219,7 +219,7 @@ func (a *availability) recordAnswers(q *query, reply *AvailabilityReply) {
 		switch {
 		case held.isRefuted():
 			held.listableTime = never
-		case held.answerCount < 2*minAnswerCount && a.isDistrusted(held.sender):
+		case held.answerCount < 2*minAnswerCount && a.isPenalized(held.sender):
 			// It can send so many batches that a few answers would confirm some by chance.
 		case held.isConfirmed():
 			held.listableTime = min(held.listableTime, a.now)

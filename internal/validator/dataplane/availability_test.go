@@ -163,9 +163,9 @@ func TestUrgentSamplesDoNotFloodTheValidatorWithTheMostStake(t *testing.T) {
 	}
 }
 
-func TestBatchOfADistrustedSenderNeedsTwiceTheAnswers(t *testing.T) {
+func TestBatchOfAPenalizedSenderNeedsTwiceTheAnswers(t *testing.T) {
 	a := &availability{environment: newTestEnvironment(100, 1)}
-	a.distrustSender(a.findPeer(1))
+	a.penalizeSender(a.findPeer(1))
 	held := newSampledBatch(a, a.now)
 	for !a.isListable(a.now, held) && a.now < testRepairTime {
 		runSamples(a, held, busyMaintenanceInterval, 100, 100)

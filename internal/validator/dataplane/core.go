@@ -93,7 +93,7 @@ func New(config Config, now time.Duration) *Core {
 	c.reception = &reception{
 		environment: e, openCodeword: config.OpenCodeword, capacity: c.capacity, shares: c.shares, limits: c.limits, relays: c.relays, sites: c.sites,
 		subscriptions: c.subscriptions, validation: c.validation, store: c.store,
-		startTime: now, conditions: initialConditions, byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stuck: make(map[*peer]stuckBroadcasts),
+		startTime: now, conditions: initialConditions, byID: make(map[erasure.ID]*assembly), unfinished: make(map[uint64]*assembly), stalled: make(map[*peer]stalledBroadcasts),
 	}
 	c.pulls = &pulls{environment: e, reception: c.reception, validation: c.validation, byHash: make(map[protocol.Hash]*pull)}
 	for _, batch := range config.Batches {

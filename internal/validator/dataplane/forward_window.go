@@ -51,8 +51,8 @@ func (w *forwardWindow) recordDelay(sendTime time.Duration) {
 	}
 }
 
-// maintain shrinks the window once a block is overdue, because every validator may then collect a backlog.
-func (w *forwardWindow) maintain() {
+// shrinkIfOverdue shrinks the window once a block is overdue, because every validator may then collect a backlog.
+func (w *forwardWindow) shrinkIfOverdue() {
 	if w.chain.isBlockOverdue(w.now) && w.decreaseTime <= w.chain.lastBlockTime {
 		w.sizeBytes = min(w.sizeBytes, max(resumedForwardBytes/max(len(w.current), 1), 2*w.flightBytes))
 		w.decreaseTime = w.now

@@ -148,7 +148,7 @@ func (f *forwarder) flush(jitter time.Duration) {
 // later ones of the same batcher, which would miss theirs too. A forward that takes over usualTime shrinks the window.
 func (f *forwarder) takeOverdue(timeout, usualTime time.Duration) (overdue []*submission) {
 	f.failed = slices.DeleteFunc(f.failed, func(batcher *peer) bool { return !f.chain.isBatcher(batcher.id) })
-	f.window.maintain()
+	f.window.shrinkIfOverdue()
 	f.forwarded = slices.DeleteFunc(f.forwarded, func(sent forward) bool {
 		if !sent.isPending() {
 			f.window.recordDelivery(sent.ByteCount)

@@ -110,7 +110,7 @@ func TestValidatorThatIsBehindWithWaitingBatchesIsOutpaced(t *testing.T) {
 	}
 }
 
-func TestValidatorThatIsBehindPenalizesNoSenderForStuckBroadcasts(t *testing.T) {
+func TestValidatorThatIsBehindPenalizesNoSenderForStalledBroadcasts(t *testing.T) {
 	const sender = 2
 	for lagBlockCount, expectsPenalty := range []bool{true, false} {
 		c, prefix := newTestCore(40, 2), uint64(0)

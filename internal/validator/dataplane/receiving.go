@@ -136,7 +136,7 @@ func (c *Core) maintainBatches() {
 	}
 	var obsolete []protocol.Hash
 	for _, held := range c.store.listHeld() {
-		if c.chain.isBlockOverdue(c.now) || c.reception.hasStuckBroadcast(held.sender) {
+		if c.chain.isBlockOverdue(c.now) || c.reception.hasStalledBroadcast(held.sender) {
 			c.availability.requireConfirmation(held)
 		}
 		switch {
@@ -147,7 +147,7 @@ func (c *Core) maintainBatches() {
 		case c.availability.hasFailed(held, c.computeDeliveryTimeout()):
 			c.requeueSubmissions(held)
 			if held.isTrusted {
-				c.availability.distrustSender(held.sender)
+				c.availability.penalizeSender(held.sender)
 			}
 			if c.availability.hasFailed(held, c.stretchTimeout(lossTimeout)) {
 				obsolete = append(obsolete, held.hash)

@@ -50,9 +50,9 @@ type reception struct {
 	byID       map[erasure.ID]*assembly
 	// unfinished is indexed by the claimed hash prefix.
 	unfinished map[uint64]*assembly
-	// stuck has the broadcasts that lacked shards after the target delay at the latest maintenance, and
+	// stalled has the broadcasts that lacked shards after the target delay at the latest maintenance, and
 	// that still fill an honest window.
-	stuck       map[*peer]stuckBroadcasts
+	stalled     map[*peer]stalledBroadcasts
 	senders     table[protocol.ValidatorID, broadcastState]
 	servedBytes table[protocol.FirmID, *rate.Limiter]
 	passedBytes table[protocol.ValidatorID, *rate.Limiter]
@@ -61,7 +61,7 @@ type reception struct {
 	outpacedUntil time.Duration
 }
 
-type stuckBroadcasts struct {
+type stalledBroadcasts struct {
 	byteCount int
 	// peakRate is the highest senderRate among them.
 	peakRate float64
@@ -267,22 +267,22 @@ func (r *reception) mayBeReplay(state *broadcastState, sequence uint64) bool {
 }
 
 // isOverrunning reports whether sender, which is no batcher, exceeds its share and goes on while a whole window of
-// its earlier broadcasts is stuck. An honest sender whose window overran its link has slowed down by then.
+// its earlier broadcasts is stalled. An honest sender whose window overran its link has slowed down by then.
 //
 // A validator that is behind or outpaced cannot tell: it loses shards itself, and would have to fetch every batch that it refuses.
 func (r *reception) isOverrunning(sender *peer) bool {
 	if r.subscriptions.lagBlockCount > 0 || r.isOutpaced() {
 		return false
 	}
-	stuck, rate := r.stuck[sender], r.shares.getRate(sender)
-	if float64(stuck.byteCount) <= 2*maxBatchBytes+rate*r.capacity.getTargetDelay().Seconds() || rate < stuck.peakRate/2 {
+	stalled, rate := r.stalled[sender], r.shares.getRate(sender)
+	if float64(stalled.byteCount) <= 2*maxBatchBytes+rate*r.capacity.getTargetDelay().Seconds() || rate < stalled.peakRate/2 {
 		return false
 	}
 	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(sender.id)
 }
 
-// hasStuckBroadcast reports that a broadcast of sender has lacked shards for the target delay.
-func (r *reception) hasStuckBroadcast(sender *peer) bool { return r.stuck[sender].byteCount > 0 }
+// hasStalledBroadcast reports that a broadcast of sender has lacked shards for the target delay.
+func (r *reception) hasStalledBroadcast(sender *peer) bool { return r.stalled[sender].byteCount > 0 }
 
 func (r *reception) addAssembly(header *erasure.Header, report Report, sender *peer, codeword Codeword) *assembly {
 	a := &assembly{Header: *header, report: report, sender: sender, codeword: codeword, startTime: r.now, repairWaitEnd: r.now, lastRepairTime: distantPast}
@@ -387,7 +387,7 @@ func (r *reception) maintainBroadcasts() {
 	if r.subscriptions.lagBlockCount > 1 && r.validation.getLongestWait(r.now) > queueTarget {
 		r.markOutpaced()
 	}
-	clear(r.stuck)
+	clear(r.stalled)
 	r.assemblies = slices.DeleteFunc(r.assemblies, func(a *assembly) bool {
 		age := r.now - a.startTime
 		switch {
@@ -402,8 +402,8 @@ func (r *reception) maintainBroadcasts() {
 			r.reassignShards(a)
 		}
 		if a.state == stateCollecting && age > r.stretchTimeout(r.capacity.getTargetDelay()) && age < r.stretchTimeout(lossTimeout) {
-			stuck := r.stuck[a.sender]
-			r.stuck[a.sender] = stuckBroadcasts{stuck.byteCount + a.Length, max(stuck.peakRate, a.senderRate)}
+			stalled := r.stalled[a.sender]
+			r.stalled[a.sender] = stalledBroadcasts{stalled.byteCount + a.Length, max(stalled.peakRate, a.senderRate)}
 		}
 		if a.isSampled && a.state != stateFailed && age >= r.stretchTimeout(2*r.conditions.spread+queueTarget) && r.now >= a.computeQuietTime() {
 			a.isSampled = false

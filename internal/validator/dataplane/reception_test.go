@@ -11,7 +11,7 @@ import (
 
 func newOwnTestCodeword() Codeword { return testCodeword{erasure.Header{Length: 1, ShardCount: 3}} }
 
-func TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized(t *testing.T) {
+func TestOnlyASenderThatGoesOnBehindAStalledWindowIsPenalized(t *testing.T) {
 	const sender, burstTime = 2, 1200 * time.Millisecond
 	for _, isSlowingDown := range []bool{false, true} {
 		c, prefix := newTestCore(40, 2), uint64(0)
@@ -31,7 +31,7 @@ func TestOnlyASenderThatGoesOnBehindAStuckWindowIsPenalized(t *testing.T) {
 	}
 }
 
-func TestSenderWithAStuckBroadcastIsNotTrusted(t *testing.T) {
+func TestSenderWithAStalledBroadcastIsNotTrusted(t *testing.T) {
 	c := newTestCore(8, 2)
 	c.receiveTestShards(2, 1, 1)
 	c.runMaintenance(c.capacity.getTargetDelay()+busyMaintenanceInterval, false, nil)

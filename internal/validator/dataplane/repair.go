@@ -54,7 +54,7 @@ func (r *reception) computeRepairTime(a *assembly) time.Duration {
 // offerShard lets a validator that lacks an overdue broadcast repair it before a proposal lists it. That validator may
 // have no shard at all, or none from a peer with the whole batch.
 func (r *reception) offerShard(to *peer, id erasure.ID) {
-	if a := r.byID[id]; a != nil && a.state == stateComplete && !r.hasStuckBroadcast(a.sender) && r.now >= r.computeRepairTime(a) {
+	if a := r.byID[id]; a != nil && a.state == stateComplete && !r.hasStalledBroadcast(a.sender) && r.now >= r.computeRepairTime(a) {
 		r.sendRepair(to, a, r.random.IntN(a.CountDataShards()))
 	}
 }

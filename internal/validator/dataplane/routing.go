@@ -102,7 +102,7 @@ func (c *Core) countFirmBytes(firm protocol.FirmID) int {
 }
 
 func (c *Core) isUsableBatcher(batcher *peer) bool {
-	return !c.shares.hasBacklog(batcher) && !c.limits.wasPenalized(batcher) && !c.availability.isDistrusted(batcher) && !c.reception.hasStuckBroadcast(batcher)
+	return !c.shares.hasBacklog(batcher) && !c.limits.wasPenalized(batcher) && !c.availability.isPenalized(batcher) && !c.reception.hasStalledBroadcast(batcher)
 }
 
 // handleForward drops a duplicate, which is where the copies that clients' retries make end. Only a recent proposer

@@ -76,7 +76,7 @@ func (c *Core) maintainSending() {
 	if c.self == nil {
 		return
 	}
-	if c.window.maintain(c.shares.countFirmSenders(c.self)) {
+	if c.window.probeOverdueBatches(c.shares.countFirmSenders(c.self)) {
 		c.shares.recordActivity(c.self)
 	}
 	if c.countUnsentBytes() > 0 {

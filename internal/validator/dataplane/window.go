@@ -197,8 +197,8 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (lost
 	return lost
 }
 
-// maintain asks every validator for the overdue batches, which repairs lost acknowledgments and ends a silence.
-func (w *window) maintain(firmSenderCount int) (hasProbed bool) {
+// probeOverdueBatches asks every validator for the overdue batches, which repairs lost acknowledgments and ends a silence.
+func (w *window) probeOverdueBatches(firmSenderCount int) (hasProbed bool) {
 	timeout := w.computeTimeout()
 	if start := max(w.findOldestRequest(), w.quorumTime); w.now-start > timeout {
 		w.silenceStart = min(w.silenceStart, start)

@@ -57,7 +57,7 @@ func TestSilenceStopsTheWindowAndLostBatchesAreSentAgain(t *testing.T) {
 	lostJob, _ := w.sendTestBatch(2)
 	for w.now < 2*lossTimeout {
 		w.now += busyMaintenanceInterval
-		w.maintain(1)
+		w.probeOverdueBatches(1)
 	}
 	probes, _ := takeMessages[*Probe](w.environment)
 	if w.getSendTime() != never || len(probes) == 0 || len(probes) > int(2*lossTimeout/probeInterval) || !slices.Equal(probes[0].HashPrefixes, []uint64{1, 2}) {
@@ -81,7 +81,7 @@ func TestUnheardValidatorKnowsItWithinTwoRoundsAtAnySize(t *testing.T) {
 				}
 				// Validators that share its fault answer.
 				w.acknowledge(validatorCount/3-1, 1)
-				w.maintain(1)
+				w.probeOverdueBatches(1)
 			}
 			if w.isUnheard() == isHalted {
 				t.Errorf("among %d validators with isHalted %t, isUnheard is %t", validatorCount, isHalted, w.isUnheard())
