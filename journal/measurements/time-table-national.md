@@ -124,3 +124,7 @@ One run each, with two threads for each validator. Steal time was 5% on the medi
 - **The collapse starts at the largest firm's two gateways.** The host of one has nine validators and the load generator, and gave it 0.53 of a core. Within seconds, 50 to 80 MB waited for its workers.
 - **Being behind cost more than keeping up.** That gateway then fetched up to 8.9 MB/s beside 10 MB/s of shards, and never returned. The client's copies added load for everyone, and the other firms' validators refused it 118,000 times.
 - **An overloaded host is not idle.** In 11 s of the third run, one sampled host had 8% idle time, 21% steal time and about 25 runnable threads. The idle third of the median host is an average over stalls and bursts.
+
+## The question after those fixes
+
+6. **Does the collapse at the gateways end, and do 2,000 validators carry 20,000/s if a firm's client has all of its validators?** Among 192 validators no site collapsed. `national-2000`, cut to 20 s, with each kind of ingress.
