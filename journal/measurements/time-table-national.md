@@ -128,3 +128,19 @@ One run each, with two threads for each validator. Steal time was 5% on the medi
 ## The question after those fixes
 
 6. **Does the collapse at the gateways end, and do 2,000 validators carry 20,000/s if a firm's client has all of its validators?** Among 192 validators no site collapsed. `national-2000`, cut to 20 s, with each kind of ingress.
+
+## Commit 758da0b9
+
+One run each, on hosts with 6% steal time at the median and 24 to 28% at the 90th percentile. No run showed a fork, a changed position or a wrong balance. Both ended with some sites on the slowest hosts still behind.
+
+| | `national-2000` | The same, and a client has all of its firm's validators |
+| --- | --- | --- |
+| Certified during the load; unresolved 10 s after it | **19,500/s; 0** | 15,400/s; 0 |
+| **p99** | **12.2 s** | 22.1 s |
+| Typical, in ms: in all; to the proposal; to the certificate; to the answer | 2,972; 1,782; 936; 250 | 7,523; 6,012; 1,311; 197 |
+| Applied at half of the validators; 90%; the last, in ms | 963; 2,844; 24,651 | 2,040; 4,932; 43,442 |
+| The median validator: user space; kernel; without a core, in % | 36; 16; 99 | 36; 18; 103 |
+| Mean interval; bytes into a site for each payload byte | 515 ms; 2.17 | 1,124 ms; 2.55 |
+
+- **The gateways no longer collapse, and the ledger carries the load, in a slow equilibrium.** Validators accepted 775,000 transfers for 640,000 offered, and a batch took 0.5 to 1 s to spread, against 0.15 s without load.
+- **More validators for a client made it worse,** against my expectation from 192 validators.
