@@ -51,3 +51,16 @@ func TestPageCacheKeepsOnlyTheEndOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestEvictionEndsAfterARecordThatExceedsItsSegmentByTheCacheSize(t *testing.T) {
+	var cachedCount int64
+	log, err := OpenLog(cacheCountingFS{memfs.New(), &cachedCount}, "/", [32]byte{}, 0, evictionChunkBytes)
+	require.NoError(t, err)
+	for _, payloadBytes := range []int{cachedBytes + 4*evictionChunkBytes, 1, 1} {
+		require.Value(log.Append(Label{}, make([]byte, payloadBytes)))
+		require.NoError(t, log.Sync())
+	}
+	if expected := int64(2 * (RecordHeaderBytes + 1)); cachedCount != expected {
+		t.Errorf("%d bytes are cached, expected the %d of the short records", cachedCount, expected)
+	}
+}

@@ -163,9 +163,9 @@ func (l *Log) AppendAll(records []Record) error {
 	return nil
 }
 
-// evictOldChunks needs l.mutex.
+// evictOldChunks needs l.mutex. After a segment whose last record is long, cachedStart can be beyond durableEnd.
 func (l *Log) evictOldChunks() {
-	for {
+	for l.cachedStart < l.durableEnd {
 		segment, offset := l.cachedStart.getSegment(), l.cachedStart.getOffset()
 		if int64(l.durableEnd.getSegment()-segment)*l.segmentBytes+l.durableEnd.getOffset()-offset < cachedBytes+evictionChunkBytes {
 			return
