@@ -36,15 +36,16 @@ func TestBatchQueueDropsLateForwardsAndKeepsSubmissions(t *testing.T) {
 }
 
 func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) {
-	const rate = 100_000
-	q := newBatchQueue(newTestEnvironment(4, 1))
-	for fingerprint := range uint64(20) {
+	// The guarantee of each of firmCount firms is under the backlog.
+	const rate, firmCount = 100_000, 8
+	q := newBatchQueue(newTestEnvironment(firmCount, 1))
+	for fingerprint := range uint64(10) {
 		q.pushSubmission(newTestTransaction(fingerprint, 1, rate))
 	}
 	check := func(key flowKey) error { return q.checkAdmission(2*maxQueueWait, key, ErrFirmQuota) }
 	q.updateLimit(rate, false)
 	if err := check(flowKey{firm: 1}); !errors.Is(err, ErrFirmQuota) {
-		t.Errorf("a backlog of 20 s gave %v, expected ErrFirmQuota", err)
+		t.Errorf("a backlog of 10 s gave %v, expected ErrFirmQuota", err)
 	}
 	if err := errors.Join(check(flowKey{firm: 2}), q.checkOperationAdmission(1, ErrFirmQuota)); err != nil {
 		t.Errorf("another flow was refused: %v", err)

@@ -43,10 +43,12 @@ func TestCapacityDoublesWithTheLoadAndThenStaysUnderTheOneThatLostShards(t *test
 	requireNear(t, "the rate with loss", c.getRate(), 18e6)
 	c.observeLoad(18e6, testBaseDelay, backlogWithoutLoss)
 	requireNear(t, "the rate soon after loss", c.getRate(), 18e6)
-	for range congestionMemory / testRoundInterval {
+	for elapsed := 2 * testRoundInterval; elapsed < congestionMemory; elapsed += testRoundInterval {
 		c.observeLoad(30e6, testBaseDelay, backlogWithoutLoss)
+		requireNear(t, "the rate under a far higher load", c.getRate(), 20e6*(initialProbeShare+probeAcceleration*elapsed.Seconds()*elapsed.Seconds()))
 	}
-	requireNear(t, "the rate long after loss", c.getRate(), 60e6)
+	c.observeLoad(30e6, testBaseDelay, backlogWithoutLoss)
+	requireNear(t, "the rate congestionMemory after loss", c.getRate(), 60e6)
 }
 
 func TestCapacitySurvivesIdleTimeAndStaysNearTheLink(t *testing.T) {

@@ -18,7 +18,7 @@ func TestOnlyTheFirstCopyOfAFirstAttemptGoesThroughSites(t *testing.T) {
 		priority := consensus.Priority{RoundPeriod: consensus.RoundPeriod{Round: 5, Period: period}}
 		quorum := consensus.BlockQuorum{RoundPeriod: priority.RoundPeriod}
 		messages := []consensus.Message{
-			&priority, &consensus.Proposal{Priority: priority}, &consensus.CommitteeVote{Priority: priority, Step: firstDirectStep - 1},
+			&priority, &consensus.Proposal{Priority: priority}, &consensus.CommitteeVote{Priority: priority, Step: 1},
 			&consensus.PrepareQuorum{BlockQuorum: quorum}, &consensus.CommitQuorum{BlockQuorum: quorum},
 		}
 		for copyIndex := range 2 {
@@ -27,6 +27,6 @@ func TestOnlyTheFirstCopyOfAFirstAttemptGoesThroughSites(t *testing.T) {
 			}
 		}
 	}
-	expectAdmission(&consensus.CommitteeVote{Step: firstDirectStep}, false)
+	expectAdmission(&consensus.CommitteeVote{Step: 2}, false)
 	expectAdmission(&consensus.TimeoutQuorum{}, false)
 }

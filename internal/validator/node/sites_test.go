@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,33 +71,38 @@ func TestValidatorsFindTheirSiteAndItsFaults(t *testing.T) {
 	})
 }
 
-// restartAndListTransports restarts each validator in turn.
-func restartAndListTransports(c *nodetest.Cluster) []*transport.Transport {
-	transports := make([]*transport.Transport, len(c.Endpoints))
+// newSiteSpec gives each firm one site.
+func newSiteSpec(siteSize, siteCount int) (devnet.Spec, map[protocol.ValidatorID]string) {
+	spec, sites := devnet.NewSpec(siteSize*siteCount), make(map[protocol.ValidatorID]string)
+	for index := range spec.Validators {
+		spec.Validators[index].Firm, sites[protocol.ValidatorID(index)] = protocol.FirmID(index/siteSize), "london"
+	}
+	return spec, sites
+}
+
+// restartWithWrapper restarts each validator in turn, with wrap around its transport.
+func restartWithWrapper(c *nodetest.Cluster, wrap func(protocol.ValidatorID, transport.Messenger) transport.Messenger) {
 	for _, id := range c.ListValidators() {
 		c.Restart(id, func(_ protocol.ValidatorID, options *node.Options) {
-			options.WrapTransport = func(inner transport.Messenger) transport.Messenger {
-				transports[id] = inner.(*transport.Transport)
-				return inner
-			}
+			options.WrapTransport = func(inner transport.Messenger) transport.Messenger { return wrap(id, inner) }
 		})
 		time.Sleep(nodetest.RoundInterval)
 	}
 	time.Sleep(3 * nodetest.RoundInterval)
-	return transports
 }
 
 // A transport without siblings passes no consensus message on. Its heartbeats continue, so nobody suspects it.
 func TestRoundsContinueWhileSiblingsWithholdConsensusMessages(t *testing.T) {
 	t.Parallel()
 	const siteSize, siteCount, roundCount = 4, 5, 12
-	spec, sites := devnet.NewSpec(siteSize*siteCount), make(map[protocol.ValidatorID]string)
-	for index := range spec.Validators {
-		spec.Validators[index].Firm, sites[protocol.ValidatorID(index)] = protocol.FirmID(index/siteSize), "london"
-	}
+	spec, sites := newSiteSpec(siteSize, siteCount)
 	nodetest.RunSites(t, spec, sites, func(t *testing.T, c *nodetest.Cluster) {
 		c.Links.SetConditions(transporttest.Conditions{Delay: 5 * time.Millisecond})
-		transports := restartAndListTransports(c)
+		transports := make([]*transport.Transport, len(c.Endpoints))
+		restartWithWrapper(c, func(id protocol.ValidatorID, inner transport.Messenger) transport.Messenger {
+			transports[id] = inner.(*transport.Transport)
+			return inner
+		})
 		if c.ReadMetric(0, `dovetail_site_consensus_passes_total{result="sent"}`) == 0 {
 			t.Error("validator 0 passes nothing on")
 		}
@@ -114,6 +120,40 @@ func TestRoundsContinueWhileSiblingsWithholdConsensusMessages(t *testing.T) {
 			if after := transports[0].GetStats(); after.SentPasses != before.SentPasses || after.RefusedPasses < before.RefusedPasses+roundCount {
 				t.Errorf("validator 0 sent %d passes and withheld %d, expected none and some in each round", after.SentPasses-before.SentPasses, after.RefusedPasses-before.RefusedPasses)
 			}
+		}
+	})
+}
+
+// envelopeDropper loses every broadcast through sites while isDropping, as if all distributors were faulty.
+type envelopeDropper struct {
+	transport.Messenger
+	isDropping *atomic.Bool
+	dropCount  *atomic.Int64
+}
+
+func (d envelopeDropper) BroadcastThroughSites(message []byte, options transport.SiteBroadcast) {
+	if d.isDropping.Load() {
+		d.dropCount.Add(1)
+		return
+	}
+	d.Messenger.BroadcastThroughSites(message, options)
+}
+
+func TestDirectBroadcastsAloneCertifyBlocks(t *testing.T) {
+	t.Parallel()
+	const siteSize, siteCount, roundCount = 2, 4, 12
+	spec, sites := newSiteSpec(siteSize, siteCount)
+	nodetest.RunSites(t, spec, sites, func(t *testing.T, c *nodetest.Cluster) {
+		c.Links.SetConditions(transporttest.Conditions{Delay: 5 * time.Millisecond})
+		var isDropping atomic.Bool
+		var dropCount atomic.Int64
+		restartWithWrapper(c, func(_ protocol.ValidatorID, inner transport.Messenger) transport.Messenger {
+			return envelopeDropper{inner, &isDropping, &dropCount}
+		})
+		isDropping.Store(true)
+		blockCount, gap := c.MeasureBlockGaps(1, roundCount*nodetest.RoundInterval)
+		if blockCount < roundCount/2 || gap > 4*nodetest.RoundInterval || dropCount.Load() < roundCount {
+			t.Errorf("without %d broadcasts, %d blocks have a gap of %v, expected at least %d blocks and at most four intervals", dropCount.Load(), blockCount, gap, roundCount/2)
 		}
 	})
 }
