@@ -9,12 +9,15 @@ const shortRoundInterval = 250 * time.Millisecond
 
 func TestLagAtShortRoundsRepeatsOnlyTheTransfersThatItDelaysLong(t *testing.T) {
 	t.Parallel()
-	// 150 transfers are open during the latency of a validator that lacks three blocks.
-	for lagBlocks, maxRepeatedCount := range map[uint64]int{1: 0, 3: 150} {
+	// Only the transfers that are open when a lag of three blocks begins are repeated, and none while it lasts.
+	for lagBlocks, maxRepeatedCount := range map[uint64]int{1: 0, 2: 0, 3: 120} {
 		runModelAtInterval(t, 3, 0, shortRoundInterval, func(t *testing.T, m *model) {
 			m.schedule(2*time.Second, func() { m.validators[0].lagBlocks, m.validators[2].isFrozen = lagBlocks, true })
-			m.sendLoad(100, 20*time.Second)
-			expectAtMost(t, "repeated transfers", m.receivedCount-2000, maxRepeatedCount)
+			m.sendLoad(100, 4*time.Second)
+			expectAtMost(t, "repeated transfers", m.receivedCount-400, maxRepeatedCount)
+			receivedCount := m.receivedCount
+			m.sendLoad(100, 16*time.Second)
+			expectAtMost(t, "later repeated transfers", m.receivedCount-receivedCount-1600, 0)
 		})
 	}
 }
