@@ -118,3 +118,24 @@ A model tester who wrote none of these changes reviewed each, mostly with mutati
 | `TestArrivingProofsLeaveTimeToWriteTheResults`, the title tests and the archive's fork tests | Stricter. 6552e6e, which undid half of 08d1fdc, made one an expected failure again |
 | The process test of a second signal | It passed without the fix, so 01d477a added two that do not |
 | The scripts `files-title-adjacent-numbers-refused` and `files-title-correct-control-refused` | They still fail for four titles, such as `Payments,2,814.00,Total`, each of which is ambiguous as text. `--control-total` settles them |
+
+## The tests that changed after 1e819df6
+
+A test may be replaced only by one as strict. A model that wrote none of the changes read each removed line of `git diff 1e819df6..23854311 -- '*_test.go'`, with its replacement. The verdicts are model-labelled.
+
+| Test | Change | Verdict | Now |
+| --- | --- | --- | --- |
+| `TestRoundsContinueWhileSiblingsWithholdConsensusMessages` (576c4c23) | It withholds only passes | **Weaker.** It caught the removal of the direct fallback in 2 of 6 runs | `TestDirectBroadcastsAloneCertifyBlocks` drops every broadcast through sites. It passed 20 of 20 runs, and had no block in 6 of 6 without the fallback. The unit test of the first direct step has literal steps |
+| `TestLagWithinBlockSpreadIsNoFailureAtShortRounds` (acfa184a) | A lag of three blocks may repeat 150 transfers instead of none | **Weaker, by design:** 750 ms exceeds the new hedge delay. It also left a lag of two blocks untested | None at one and two blocks. At three, at most 120 in the first 2 s (100 to 112 in 60 runs), and none in the next 16 s. **The old limit at three blocks is not restored** |
+| `TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt` (837796bc) | The refused backlog rose from 1 to 2 MB | **Weaker.** One of four firms is now guaranteed 1.4 MB | 1 MB again, among eight firms. Another test pins the guarantee |
+| `TestCapacityDoublesWithTheLoadAndThenStaysUnderTheOneThatLostShards` (9bf4dc75) | It no longer expects a higher load to end the memory of a loss | **Weaker.** That rule was deleted for the proven rate, which has its own tests. But nothing checked the rounds until the memory ends | It asserts the rate of each of those rounds |
+| `TestOnlyOvercommittedCoresGetTimerSlack` (939791fe) | It compares with the inherited slack | As strict: equality replaces an upper bound. It sets twice the threshold, because the threshold's slack equals the inherited one | Kept |
+| `TestExecutionsOfLongRoundsFitTheDocumentedMemory` (b5f8d6bf) | Deleted | Stricter. It expected a failure. The limits no longer depend on the interval, so the passing test covers long rounds | Kept |
+| The tests of default block limits (b5f8d6bf) | They follow the smaller default | As strict. The capacity scenarios' check moved to the lab's plan, with the same numbers | Kept |
+| `TestManualHasTheClassOfEachElement` | The table lacks the carried elements | As strict. There are three classes, so any change of class still changes the table | Kept |
+| Bulk order, another sender's payment, a status request's reads, brief delays of pings | Lower limits, more cases, or an assertion for an expected failure | Stricter | Kept |
+| The transport's tests of loss | Their fixtures answer the pings that tell a lost pong from a late one | The same limits | Kept |
+| Three tests of the listener, and one of outbound isolation | Moved | They still exist | Kept |
+| 82 calls of `SkipInShortMode` | A short tier | CI still runs the full one | Kept |
+
+The other changes rename, or follow a signature.
