@@ -16,7 +16,7 @@ That is a fixed 1.5 to 1.9 MB/s, so the 2,000-validator runs showed 2.6 at 4,000
 | Two distributors for each message | Not built. It would hide a dead one, and halve the gain |
 
 - Only a round's first attempt goes that way: period 0 up to committee step 1, without copies. Step 1 is included because it has twice the voters, in the rounds that make the p99.
-  With everything sent through sites, `TestRoundsContinueWhileSiblingsWithholdConsensusMessages` failed 2 of 6 runs. As built, it passed 42 of 42.
+  With everything sent through sites, `TestRoundsContinueWhileSiblingsWithholdConsensusMessages` failed 2 of 6 runs. As built, it passed 42 of 42. `TestDirectBroadcastsAloneCertifyBlocks` fails each such run.
 - If no member passes anything on, step 2 first spreads the best priority, and only step 3 is left to agree. That test first dropped the siblings' own votes too, so the tallies of step 2 differed, and 3 of 96 runs lost
   a period. A direct step 1 would give a spare step, for about 65 broadcasts to every peer in each slow round.
 - A message first went to the member at one index of every site. With that member faulty in each of four sites of three, half of the validators lacked the best priority, and 5 of 84 runs lost a period to that split.

@@ -25,3 +25,22 @@ All rows after the first had a bug, which a unit test found later: sampling slow
   as a denial while a block is overdue gives a one-sided batch 60%, and any other 100%.
 
 With the real consensus, 48 validators on shared hosts and a halt of 15 s, the longest gap after the first block fell from 3.1 and 3.2 s to 2.1 and 2.4 s. The drain stayed at 22 to 24 s, because the rate bounds it.
+
+## Offers spread private batches
+
+`TestBatchesThatFewValidatorsHoldDoNotDelayOthers` failed 3 of the seeds 1 to 45 at 1e819df6, and 4 at 23854311. Requiring 16 answers for a penalized sender's batch had not ended that.
+A trace of four failing seeds showed honest proposals with dozens of batches that had been delivered to one validator, and that 3 to 12 honest ones now held. Three of the four lost a period.
+
+A few false answers give such a batch a positive margin. Each denial then brought an offer, and so another holder, until a majority was real. **A penalized sender's batches are now not offered.** None of the 45 seeds fails.
+
+The worst firm's added p99 on other seeds, from 101, with 18 validators, 30% of stake faulty and 300 ms of jitter. The limit is 4 s.
+
+| Attack | Seeds | Before: mean; worst; runs with a violation | After |
+| --- | --- | --- | --- |
+| Private batches | 20 | 2.26 s; 5.22 s; 4 | 1.62 s; 2.70 s; 1 |
+| Private delivery | 20 | 3.12 s; 5.84 s; 5 | 3.27 s; 6.18 s; 3 |
+| Selective shards | 60 | 2.56 s; 5.40 s; 2 | 2.59 s; 4.33 s; 3 |
+| False denials | 20 | 1.34 s; 2.04 s; 0 | 1.30 s; 2.39 s; 0 |
+| Withholding | 20 | 0.59 s; 1.70 s; 0 | 0.59 s; 1.70 s; 0 |
+
+**Open.** Private delivery and selective shards exceed the limit on some seeds at that jitter, with and without the change. Seed 120 of private batches ends with a p99 of about 6 s, against a usual 4.5 s, with and without it, and passed at 1e819df6.

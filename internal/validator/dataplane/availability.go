@@ -189,7 +189,7 @@ func (a *availability) expireQueries() {
 }
 
 // recordReply counts only the first reply of the validator that was asked. It returns a random one of the batches that
-// this validator lacks and a majority holds, or nil.
+// this validator lacks and a majority holds, or nil. A penalized sender's are omitted: a few false answers would otherwise start their spread.
 func (a *availability) recordReply(sender *peer, reply *AvailabilityReply) *heldBatch {
 	queryIndex := slices.IndexFunc(a.queries, func(q *query) bool { return q.nonce == reply.Nonce && q.to == sender })
 	if queryIndex < 0 {
@@ -200,7 +200,7 @@ func (a *availability) recordReply(sender *peer, reply *AvailabilityReply) *held
 	a.recordAnswers(q, reply)
 	var lacking []*heldBatch
 	for index, held := range q.batches {
-		if !reply.Held.Has(index) && held.computeMargin() > 0 {
+		if !reply.Held.Has(index) && held.computeMargin() > 0 && !a.isPenalized(held.sender) {
 			lacking = append(lacking, held)
 		}
 	}

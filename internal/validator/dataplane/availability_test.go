@@ -174,3 +174,20 @@ func TestBatchOfAPenalizedSenderNeedsTwiceTheAnswers(t *testing.T) {
 		t.Errorf("it is listable from %v with %d answers, expected %d", held.listableTime, held.answerCount, 2*minAnswerCount)
 	}
 }
+
+// One false answer gives a batch a majority, and each offer adds a holder.
+func TestBatchOfAPenalizedSenderIsNotOffered(t *testing.T) {
+	for _, isPenalized := range []bool{false, true} {
+		a := &availability{environment: newTestEnvironment(100, 1)}
+		held := newSampledBatch(a, never)
+		if isPenalized {
+			a.penalizeSender(held.sender)
+		}
+		held.answers, held.answerCount = 0b11, 2
+		a.sampleBatches([]*heldBatch{held}, testRepairTime)
+		queries, recipients := takeMessages[*AvailabilityQuery](a.environment)
+		if offered := a.recordReply(a.findPeer(recipients[0]), &AvailabilityReply{Nonce: queries[0].Nonce}); (offered == nil) != isPenalized {
+			t.Errorf("isPenalized is %t, and the batch to offer is %v", isPenalized, offered)
+		}
+	}
+}
