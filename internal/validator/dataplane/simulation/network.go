@@ -8,7 +8,11 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 )
 
-const regionCount = 5
+const (
+	regionCount = 5
+	// reducedDatagram fits the least path MTU, with IPv6 and UDP headers.
+	reducedDatagram = transport.MinPathMTU - 48
+)
 
 // A packet passes its sender's uplink, the uplink of the sender's subnet, the wide-area path, the downlink of the
 // recipient's subnet, and the recipient's downlink.
@@ -150,6 +154,20 @@ func (n *node) getDelay(other *node) time.Duration {
 	return n.simulator.delays[n.region][other.region]
 }
 
+func (s *simulator) getLossRate() float64 {
+	if s.now < s.Network.PathChangeTime {
+		return s.Network.LossRate
+	}
+	return s.Network.LossRate + s.Network.AddedLossRate
+}
+
+func (s *simulator) getMaxDatagram() int {
+	if s.Network.ReducesMTU && s.now >= s.Network.PathChangeTime {
+		return reducedDatagram
+	}
+	return transport.MaxDatagram
+}
+
 // routePacket applies the wide-area path.
 func (s *simulator) routePacket(from *node, p packet) {
 	to := s.nodes[p.to]
@@ -160,7 +178,7 @@ func (s *simulator) routePacket(from *node, p packet) {
 	if !to.sharesSite(from) {
 		// The two halves of one draw decide the loss and the jitter.
 		draw := from.randomSource.Uint64()
-		if float64(uint32(draw)) < (s.Network.LossRate+to.host.lossRate)*(1<<32) {
+		if float64(uint32(draw)) < (s.getLossRate()+to.host.lossRate)*(1<<32) {
 			return
 		}
 		p.time += time.Duration((draw >> 32) * uint64(s.Network.Jitter) >> 32)

@@ -80,6 +80,10 @@ type Network struct {
 	// QueueTime is the depth of each link's tail-drop queue, or 0 for 200 ms. SharedQueueTime, unless it is 0, replaces it
 	// for the links of hosts and firms.
 	QueueTime, SharedQueueTime time.Duration
+	// From PathChangeTime on, every path loses AddedLossRate more, and has an MTU of 1,280 bytes if ReducesMTU.
+	PathChangeTime time.Duration
+	AddedLossRate  float64
+	ReducesMTU     bool
 }
 
 // Phase is a period of Poisson arrivals. Firm 0 sends FloodRate on top of its part of Rate. Both are in transfers a second.

@@ -40,14 +40,15 @@ var paddingMessage = &message{channel: transport.Data}
 
 // peer implements transport.Recipient.
 type peer struct {
-	queues transport.PeerQueues
-	stake  uint64
-	id     protocol.ValidatorID
+	queues    transport.PeerQueues
+	simulator *simulator
+	stake     uint64
+	id        protocol.ValidatorID
 }
 
 func (p *peer) GetQueues() *transport.PeerQueues { return &p.queues }
 func (p *peer) GetStake() uint64                 { return p.stake }
-func (p *peer) GetMaxDatagram() int              { return transport.MaxDatagram }
+func (p *peer) GetMaxDatagram() int              { return p.simulator.getMaxDatagram() }
 
 // messenger drives the production transport.Scheduler. Handshakes, encryption and path MTU discovery are left out.
 type messenger struct {
@@ -77,7 +78,7 @@ func (n *node) startTransport() {
 	var siblings []transport.Recipient
 	weightedPeers := make([]transport.WeightedPeer, 0, len(s.nodes))
 	for _, other := range s.nodes {
-		n.peers[other.ID] = peer{stake: other.Stake, id: other.ID}
+		n.peers[other.ID] = peer{simulator: s, stake: other.Stake, id: other.ID}
 		switch {
 		case other == n:
 		case n.sharesSite(other):
