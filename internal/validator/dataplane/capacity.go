@@ -26,6 +26,8 @@ const (
 	initialProbeShare, probeAcceleration = 0.88, 0.007
 	// peakLoadDecay of the peak load is left after a second. Congestion leaves the capacity minPeakShare of that.
 	peakLoadDecay, minPeakShare = 0.9, 0.8
+	// The loss of a full link still shows for up to lossLag after the load has fallen, to relievedShare of the congested load.
+	lossLag, relievedShare = 4 * time.Second, 0.8
 	// overdueDecay of the capacity is left for each second that a block is overdue, so one slow block costs little.
 	overdueDecay = 0.25
 	// A quorum delay counts for quorumDelayLifetime.
@@ -46,7 +48,7 @@ const (
 // Only congestion or an overdue block lowers it, so it survives idle periods.
 //
 // A slower or lossier path looks like congestion. So that takes the estimate no lower than the load that was last carried
-// without a backlog, the calm load, and the base delay and the loss are measured again at that load.
+// without a backlog, the calm load, and the base delay is measured again at that load. Loss that a lower load does not end is the path's.
 type capacity struct {
 	*environment
 	bytesPerSecond, linkRate float64
@@ -56,6 +58,8 @@ type capacity struct {
 	// peakLoad is the highest recent load, and congestedLoad is what that was when the latest congestion began.
 	peakLoad, congestedLoad float64
 	updateTime              time.Duration
+	// highLoadTime is when the load was last high enough to cause loss.
+	highLoadTime time.Duration
 
 	// These have a sample for each calm turn.
 	calmLoads, calmDeliveryRatios percentile.Window[float64]
@@ -156,7 +160,7 @@ func (c *capacity) recordTurn() {
 		c.baseDelays.Add(min(c.reportedDelay, maxBaseDelay))
 	}
 	c.ownDelay, c.reportedDelay = 0, 0
-	if c.isCalm() {
+	if !c.hasBacklog {
 		c.calmDeliveryRatios.Add(c.deliveryRatio)
 	}
 	if own, quorum := c.computeSeverities(); own > 1 && quorum > 1 && c.latestDelay > maxBaseDelay+queueTarget {
@@ -190,11 +194,31 @@ func (c *capacity) computeSeverities() (own, quorum float64) {
 	return own, quorum
 }
 
+// measurePathLoss replaces the calm delivery ratio during a backlog, once the load has been too low for lossLag to explain the latest one.
+// It compares the rate that is sent, because the load that arrives stays low behind a full link too.
+func (c *capacity) measurePathLoss() {
+	lowLoad := c.getFloor()
+	if c.now-c.congestionTime < congestionMemory {
+		lowLoad = max(lowLoad, relievedShare*c.congestedLoad)
+	}
+	if min(c.bytesPerSecond, c.getLoad()/max(c.deliveryRatio, minDeliveryRatio)) > lowLoad {
+		c.highLoadTime = c.now
+	}
+	hasChanged := math.Abs(c.getCalmDeliveryRatio()-c.deliveryRatio) > toleratedLoss
+	if hasChanged && c.hasBacklog && c.now-c.highLoadTime > lossLag && !c.chain.isBlockOverdue(c.now) {
+		for range recentBlockCount {
+			c.calmDeliveryRatios.Add(c.deliveryRatio)
+		}
+		c.congestionTime = distantPast
+	}
+}
+
 // updateRate follows the latest congestion.
 func (c *capacity) updateRate(latest congestion) {
 	elapsedSeconds := (c.now - c.updateTime).Seconds()
 	c.peakLoad = max(c.peakLoad*math.Pow(peakLoadDecay, elapsedSeconds), c.getLoad())
 	c.congestion, c.updateTime = latest, c.now
+	c.measurePathLoss()
 	if c.chain.isBlockOverdue(c.now) {
 		// The backlog leaves all senders at once, before any of them has seen congestion.
 		floor := max(resumeHeadroom*c.calmLoads.Get(50), c.computeSafeRate(), minResumeRate)
