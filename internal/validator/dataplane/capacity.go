@@ -25,7 +25,7 @@ const (
 	// Until then the capacity stays under the congested load, from initialProbeShare of it, rising with the square of the time.
 	initialProbeShare, probeAcceleration = 0.88, 0.007
 	// peakLoadDecay of the peak load is left after a second. Congestion leaves the capacity minPeakShare of that.
-	peakLoadDecay, minPeakShare = 0.9, 0.8
+	peakLoadDecay, minPeakShare = 0.97, 0.9
 	// The loss of a full link still shows for up to lossLag after the load has fallen, to relievedShare of the congested load.
 	lossLag, relievedShare = 4 * time.Second, 0.8
 	// overdueDecay of the capacity is left for each second that a block is overdue, so one slow block costs little.
