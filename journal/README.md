@@ -65,6 +65,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Outside verification speed](decisions/outside-verification.md) | Current |
 | [The sending rate and the cost of a packet](decisions/pacing.md) | Current |
 | [The CPU time of packets at 20,000 transfers/s](decisions/packet-cost.md) | Current |
+| [Loss of the path, or of a full link](decisions/path-loss.md) | Current |
 | [Paths that drop full datagrams](decisions/path-mtu.md) | Current |
 | [Controls in a payment file's titles](decisions/payment-file-controls.md) | Current |
 | [IDs and amounts in a payment file](decisions/payment-file-ids.md) | **Partly superseded** by [payment-file-controls](decisions/payment-file-controls.md) |
