@@ -26,6 +26,8 @@ type Hosts struct {
 	// StallShare is the share of the time in which a validator on the median machine waits for a core, or for its own other work.
 	// It is lognormal over the machines.
 	StallShare float64
+	// ExecutionShare is the CPU time of a block's execution, as a share of the time since its parent was built. Stalls lengthen it.
+	ExecutionShare float64
 }
 
 const (
@@ -37,6 +39,8 @@ const (
 	meanPollDelay = 2 * millisecond
 	// A stall's length is exponential, with the mean baseStallLength/(1-share), as the wait in a queue.
 	baseStallLength, maxStallShare = 10 * millisecond, 0.85
+	// maxBlockSpan is the time in which the load fills a block.
+	maxBlockSpan = 2 * time.Second
 )
 
 // host is one machine, with a first-in, first-out queue in each direction.
@@ -81,6 +85,16 @@ func (p *process) isStalled() bool {
 		u.stallEnd = u.stallStart + time.Duration(p.random.ExpFloat64()*float64(baseStallLength)/(1-u.host.stallShare))
 	}
 	return u.stallStart <= p.now
+}
+
+// getLoadExecutionTime returns the mean time for the transfers that arrived between the builds of block's parent and of block.
+func (p *process) getLoadExecutionTime(block *builtBlock) time.Duration {
+	parent := p.blocks[block.Header.Parent]
+	if !p.hasHostCosts() || parent == nil {
+		return 0
+	}
+	h := p.uplink.host
+	return h.scaleTime(time.Duration(float64(min(block.builtAt-parent.builtAt, maxBlockSpan)) * p.Hosts.ExecutionShare / (1 - h.stallShare)))
 }
 
 // getBacklog returns the time until p has done the work for the events that it has handled.

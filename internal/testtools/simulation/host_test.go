@@ -57,6 +57,8 @@ var (
 	hostCount      = flag.Int("hosts", 0, "machines of BenchmarkHosts; 0 gives each 8 validators")
 	hostPacketTime = flag.Duration("packet-time", 30*time.Microsecond, "mean time for each datagram of BenchmarkHosts")
 	hostStallShare = flag.Float64("stall-share", 0, "Hosts.StallShare of BenchmarkHosts")
+	silentShare    = flag.Float64("silent-share", 0, "share of stake that is silent in BenchmarkHosts")
+	executionShare = flag.Float64("execution-share", 0, "Hosts.ExecutionShare of BenchmarkHosts")
 )
 
 // BenchmarkHosts is BenchmarkProfiles for the stake and links of a lab scenario at 4,000 transfers/s on
@@ -76,6 +78,7 @@ func BenchmarkHosts(b *testing.B) {
 			}
 			scenario.RegionDelays = layout.RegionDelays
 			scenario.Hosts = &Hosts{Count: *hostCount, PacketTime: *hostPacketTime, ShardsPerSecond: 1950, NeededShardPercent: 89, StallShare: *hostStallShare}
+			scenario.Hosts.ExecutionShare = *executionShare
 			if scenario.Hosts.Count == 0 {
 				scenario.Hosts.Count = len(layout.Validators) / 8
 			}
@@ -90,6 +93,7 @@ func BenchmarkHosts(b *testing.B) {
 				scenario.Parameters.RoundIntervalMillis, scenario.Costs.Execution, scenario.ManifestLength = 250, 3*millisecond, 8
 			}
 			scenario.HealthyRounds, scenario.HealthyTimeout = warmupRounds+*profileRounds, time.Hour
+			scenario.SetBehavior(Silent, scenario.SelectStake(0, *silentShare)...)
 			result := Run(scenario)
 			if result.Violation != nil {
 				b.Fatal(result.Violation)

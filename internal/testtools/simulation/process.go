@@ -162,7 +162,7 @@ func (p *process) drawExecutionCost(block *builtBlock) time.Duration {
 	if p.Costs.LoadedExecution > 0 && p.now >= p.Costs.LoadAt {
 		mean = p.Costs.LoadedExecution
 	}
-	return p.drawCost(mean*time.Duration(len(block.Manifest))/time.Duration(p.ManifestLength) + p.getSlowness().Execution)
+	return p.drawCost(mean*time.Duration(len(block.Manifest))/time.Duration(p.ManifestLength) + p.getSlowness().Execution + p.getLoadExecutionTime(block))
 }
 
 func (p *process) armTimer() {
