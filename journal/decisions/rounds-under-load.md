@@ -27,7 +27,7 @@ Cells are the mean interval and the mean p99 of the wait, in ms.
 The interval is shorter in 30 of those 40 seeds, and the p99 in only 21. Three stay above 1.5 s. A local execution's time includes its wait for batches, so it can hide a real queue; on saturated links a block took
 464, 828 and 1,227 ms instead of 474, 832 and 1,224, at 200, 300 and 400 µs a packet and in 8 seeds. At 2 s rounds, the p99 of the `loaded` profile fell by 18 to 149 ms in 10 of 10 cases. Other profiles moved both ways.
 
-**The lab shows no gain.** In three alternating runs of those eight validators, 65 to 85% busy, the p99 was 802, 757 and 790 ms before, and 981, 772 and 831 after. One round of 170 used step 1 on either side. Nothing ran at full size.
+**The lab shows no gain.** In three alternating runs of those eight validators, 65 to 85% busy, the p99 was 802, 757 and 790 ms before, and 981, 772 and 831 after. One round of about 170 used step 1 on each side. Nothing ran at full size.
 
 The early step needs protocol version 5. Under version 4, with a slow disk, it left the mean interval of 150 seeds at 16.7 s, and 12 instead of 9 of them exceeded the 20 s of `TestLedgerAdvancesWithSlowQuorumUnderVersion4`, among them one of its five.
 
