@@ -152,10 +152,7 @@ func (a *attempt) handleReport(ctx context.Context, report *Outcome) {
 		a.progressTime, v.lastOutcomeTime = now, now
 		a.dispatcher.hedgeBudget = min(a.dispatcher.hedgeBudget+hedgeCredit, maxHedgeBudget)
 		if a.isAcknowledged && !a.isRetry {
-			a.dispatcher.latency.addSample(now.Sub(a.sendTime), now)
-			if v.answeredSendTime = getLater(v.answeredSendTime, a.sendTime); now.Sub(a.sendTime) > maxInclusionAge {
-				a.dispatcher.lastBacklogTime = now
-			}
+			a.dispatcher.recordLatency(v, a.sendTime, now)
 		}
 	} else if last := reported.lastAttempt; isCertified && last.isAcknowledged && slices.Contains(reported.attempts, last) {
 		// This report may cancel the last attempt before that repeats it.

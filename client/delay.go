@@ -38,12 +38,27 @@ func (p *peakDelay) addSample(delay time.Duration, now time.Time) {
 // drawDelayMargin returns the delay that a later validator must save to get the next request.
 func drawDelayMargin() time.Duration { return minDelayMargin + rand.N(maxDelayMargin-minDelayMargin) }
 
+// recordLatency takes an outcome from v for a request without a retry. A retry can be fast because another validator has broadcast it.
+func (d *dispatcher) recordLatency(v *validator, sendTime, now time.Time) {
+	latency := now.Sub(sendTime)
+	d.latency.addSample(latency, now)
+	v.answeredSendTime = getLater(v.answeredSendTime, sendTime)
+	switch {
+	case latency <= min(d.latency.get(), minInclusionAge)+hedgeDelay:
+		v.lastQuickOutcomeTime = now
+	case latency > max(maxInclusionAge, d.latency.getInclusionAge()+d.head.getRoundInterval()):
+		d.lastBacklogTime = now
+	}
+}
+
+func (d *dispatcher) hasBacklog(now time.Time) bool { return now.Sub(d.lastBacklogTime) < slowPeriod }
+
 // compareDelays samples the delays that requests show, and marks the firm's own validators that are clearly slower than a fallback.
 // It only compares validators, so a delay of the whole ledger moves nothing.
 func (d *dispatcher) compareDelays(now time.Time) {
 	maxOwnDelay, margin, checkedSendTime := time.Duration(math.MaxInt64), fallbackDelay+drawDelayMargin(), d.checkedSendTime
 	// Backlogs drain at different rates, and a copy would only lengthen them.
-	if now.Sub(d.lastBacklogTime) < slowPeriod {
+	if d.hasBacklog(now) {
 		checkedSendTime = time.Time{}
 	}
 	for _, v := range d.validators {

@@ -43,7 +43,7 @@ type dispatcher struct {
 
 	// checkedSendTime is the latest answeredSendTime of any validator at the previous check.
 	checkedSendTime time.Time
-	// lastBacklogTime is that of the latest outcome that took over maxInclusionAge without a retry.
+	// lastBacklogTime is that of the latest outcome without a retry that took over maxInclusionAge, and over the inclusion age plus a round.
 	lastBacklogTime time.Time
 
 	timing      probeTiming

@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// A hedge sends a transaction to a second validator. Unless its validator has failed or the second one is known to
-// deliver, each of its transfers costs 1 of a budget, and each certified transfer earns hedgeCredit.
+// A hedge sends a transaction to a second validator. Unless its validator has failed or the second one is known to be
+// faster, each of its transfers costs 1 of a budget, and each certified transfer earns hedgeCredit.
 const (
 	initialHedgeBudget = 1024
-	maxHedgeBudget     = 65536
-	hedgeCredit        = 0.2
+	maxHedgeBudget     = 8192
+	hedgeCredit        = 0.02
 )
 
 // needsHedge reports whether the item is in requests, and all of them are late.
@@ -22,12 +22,17 @@ func (i *item) isOpenAt(v *validator) bool {
 	return slices.ContainsFunc(i.attempts, func(open *attempt) bool { return open.validator == v })
 }
 
-// getHedgeCost returns what sending the item to target takes from the budget.
-func (i *item) getHedgeCost(target *validator, now time.Time) float64 {
-	if target.isDelivering(now) || !slices.ContainsFunc(i.attempts, func(open *attempt) bool { return !open.validator.hasFailed(now) }) {
+// getHedgeCost returns what sending hedged to target takes from the budget.
+func (d *dispatcher) getHedgeCost(hedged *item, target *validator, now time.Time) float64 {
+	// In a backlog every validator delivers some blocks and misses others, and a copy in another queue only adds load.
+	isTargetDelivering := target.isDelivering(now) && !d.hasBacklog(now)
+	mayComplete := func(open *attempt) bool {
+		return !open.validator.hasFailed(now) && (!isTargetDelivering || !open.validator.isUndelivering(now))
+	}
+	if target.isDeliveringQuickly(now) || !slices.ContainsFunc(hedged.attempts, mayComplete) {
 		return 0
 	}
-	return float64(i.pendingCount)
+	return float64(hedged.pendingCount)
 }
 
 func (d *dispatcher) assignHedges(now time.Time) {
@@ -46,7 +51,7 @@ func (d *dispatcher) assignHedges(now time.Time) {
 				if target == nil || target.hasFailed(now) || target.currentDelay > hedgeDelay && !v.hasFailed(now) {
 					continue
 				}
-				if cost := late.getHedgeCost(target, now); cost == 0 || budget > 0 {
+				if cost := d.getHedgeCost(late, target, now); cost == 0 || budget > 0 {
 					target.assigned = append(target.assigned, late)
 					budget -= cost
 				}
@@ -139,7 +144,7 @@ func (d *dispatcher) offerAssignedItem(request *attempt, assigned *item, now tim
 	if assigned.isDone() || assigned.isOpenAt(request.validator) || (!assigned.needsHedge() && !assigned.isDeferred) {
 		return true
 	}
-	cost := assigned.getHedgeCost(request.validator, now)
+	cost := d.getHedgeCost(assigned, request.validator, now)
 	if !request.tryAddItem(assigned) {
 		return false
 	}

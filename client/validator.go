@@ -58,6 +58,8 @@ type validator struct {
 	isDelayed bool
 	// answeredSendTime is the send time of its latest request that got an outcome without a retry.
 	answeredSendTime time.Time
+	// lastQuickOutcomeTime is that of its latest outcome within hedgeDelay of the lowest latency, without a retry.
+	lastQuickOutcomeTime time.Time
 }
 
 func (v *validator) isPaused(now time.Time) bool { return now.Before(v.resumeTime) }
@@ -78,7 +80,16 @@ func (v *validator) hasFailed(now time.Time) bool { return v.isDown || v.isLaggi
 
 // isDelivering reports that the validator's latest block had a transfer that was last sent to it.
 func (v *validator) isDelivering(now time.Time) bool {
-	return !v.hasFailed(now) && now.Sub(v.lastOutcomeTime) < slowPeriod && v.blocks.checkedBlockTime.Sub(v.lastOutcomeTime) <= blockSpread
+	return v.isCurrentOutcome(v.lastOutcomeTime, now)
+}
+
+// isDeliveringQuickly reports that the validator's latest block had a new transfer whose latency was near the lowest.
+func (v *validator) isDeliveringQuickly(now time.Time) bool {
+	return v.isCurrentOutcome(v.lastQuickOutcomeTime, now)
+}
+
+func (v *validator) isCurrentOutcome(outcomeTime, now time.Time) bool {
+	return !v.hasFailed(now) && now.Sub(outcomeTime) < slowPeriod && v.blocks.checkedBlockTime.Sub(outcomeTime) <= blockSpread
 }
 
 // Classes of validators, from best to worst. classFallback is added to the others.
