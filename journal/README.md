@@ -21,16 +21,19 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Sharing the sending rate between channels](decisions/channel-priority.md) | Current |
 | [Cheap retries](decisions/cheap-retries.md) | Current |
 | [Certified checkpoints](decisions/checkpoints.md) | Current |
-| [The Go client follows its validators' delay](decisions/client-delay.md) | Current |
+| [The Go client follows its validators' delay](decisions/client-delay.md) | **Partly superseded** by [latency-tail](decisions/latency-tail.md) |
 | [The Go client: joining, hedging and pacing](decisions/client-dispatcher.md) | Current |
+| [The Go client spreads a high rate](decisions/client-spread.md) | Current |
 | [Committee size and threshold](decisions/committee-size.md) | Current |
 | [A validator uses only a confirmed clock](decisions/confirmed-clock.md) | Current |
 | [20,000 open requests a second in one connector](decisions/connector-http2.md) | Current |
 | [The connector's descriptors, daily limits and audit file](decisions/connector-local-limits.md) | Current |
 | [Final answers, order and limits in the connector](decisions/connector-outcomes.md) | Current |
 | [Pending transfers in the connector](decisions/connector-pending.md) | Current |
+| [Reads that keep up](decisions/connector-reads.md) | Current |
 | [A final status needs exactly one matching payment](decisions/connector-unique-status.md) | Current |
 | [The connector](decisions/connector.md) | Current |
+| [Consensus broadcasts through sites](decisions/consensus-through-sites.md) | Current |
 | [Consensus timers and broadcast copies](decisions/consensus-timers.md) | **Partly superseded** by [tick-votes](decisions/tick-votes.md) |
 | [Wrong answers of the console](decisions/console-answers.md) | Current |
 | [Congestion control in the data plane](decisions/data-plane-congestion.md) | **Superseded** by [data-plane-window](decisions/data-plane-window.md) |
@@ -42,8 +45,11 @@ Each file records one problem, the options that were tried with their numbers, a
 | [One route from the queue](decisions/few-senders.md) | Current |
 | [A fleet from one inventory](decisions/fleet.md) | Current |
 | [A validator behind an overloaded link](decisions/heavy-loss.md) | Current |
+| [Hedges on a ledger that is slow at every validator](decisions/hedges-on-a-slow-ledger.md) | Current |
+| [Firm keys in an HSM](decisions/hsm-keys.md) | Current |
 | [The ID index](decisions/id-index.md) | Current |
 | [Reading the index without a lock](decisions/index-views.md) | Current |
+| [The ingress validator: retries, small requests and whole batches](decisions/ingress-cpu.md) | Current |
 | [ISO 20022: final answers, identity and envelopes](decisions/iso20022.md) | Current |
 | [Votes and data in one simulator](decisions/joint-simulator.md) | Current |
 | [When a generated beacon key is final](decisions/key-generation-finality.md) | Current |
@@ -53,6 +59,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Where the lab shapes packets](decisions/lab-shaper.md) | Current |
 | [The lab measures where the time goes, and survives a lost host](decisions/lab-time-breakdown.md) | Current |
 | [Votes get the links while a block is overdue](decisions/late-rounds.md) | Current |
+| [The slowest transfers beside hosts that lose CPU time](decisions/latency-tail.md) | **Partly superseded** by [hedges-on-a-slow-ledger](decisions/hedges-on-a-slow-ledger.md) |
 | [The CPU time after a batch is decoded](decisions/ledger-cpu.md) | Current |
 | [Layout of the store](decisions/ledger-storage.md) | **Partly superseded** by [state-table](decisions/state-table.md), [state-beyond-the-cache](decisions/state-beyond-the-cache.md) |
 | [The ledger's cost at 200,000 transfers a block](decisions/ledger-throughput.md) | Current |
@@ -60,8 +67,9 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Listing by a window of answers, and repair by offers](decisions/listing.md) | Current |
 | [One queue before the log](decisions/log-queue.md) | Current |
 | [Observers](decisions/observers.md) | Current |
+| [The OCI image](decisions/oci-image.md) | Current |
 | [1,000 validators on one host](decisions/one-host-efficiency.md) | Current |
-| [One rate, from a validator's own reception](decisions/one-rate.md) | Current |
+| [One rate, from a validator's own reception](decisions/one-rate.md) | **Partly superseded** by [proven-rate](decisions/proven-rate.md), [path-loss](decisions/path-loss.md) |
 | [Outside verification speed](decisions/outside-verification.md) | Current |
 | [The sending rate and the cost of a packet](decisions/pacing.md) | Current |
 | [The CPU time of packets at 20,000 transfers/s](decisions/packet-cost.md) | Current |
@@ -70,22 +78,28 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Controls in a payment file's titles](decisions/payment-file-controls.md) | Current |
 | [IDs and amounts in a payment file](decisions/payment-file-ids.md) | **Partly superseded** by [payment-file-controls](decisions/payment-file-controls.md) |
 | [Markers for payment batches, and encrypted references](decisions/payment-file-markers.md) | Current |
+| [Where a payment's time went](decisions/payment-tracing.md) | Current |
 | [Connecting every pair of validators](decisions/peer-handshake.md) | Current |
 | [Three rounds in flight](decisions/pipelined-rounds.md) | Current |
+| [Predecessors](decisions/predecessors.md) | Current |
 | [Protocol versions](decisions/protocol-versions.md) | Current |
+| [A sender is held back only by its quorum](decisions/proven-rate.md) | Current |
 | [Queues and offsetting](decisions/queues.md) | Current |
 | [Learning that no quorum hears a validator](decisions/reachability.md) | Current |
+| [Recalls](decisions/recalls.md) | Current |
 | [Relay avoidance on full links](decisions/relay-avoidance.md) | Current |
 | [What limits the data plane on 2,000 validators](decisions/repairs-in-a-backlog.md) | Current |
 | [Reservations](decisions/reservations.md) | Current |
 | [The time until a returning validator is useful](decisions/return-time.md) | Current |
 | [The cost and length of a short round](decisions/round-cost.md) | Current |
 | [Changing the round interval by governance](decisions/round-interval.md) | Current |
+| [Rounds on busy hosts](decisions/rounds-under-load.md) | Current |
 | [Seat arithmetic](decisions/seat-arithmetic.md) | Current |
 | [Returns, groups and funding as kinds of transfer](decisions/settlement-rules.md) | Current |
+| [Decoding a broadcast](decisions/shard-decoding.md) | Current |
 | [One rate, one window and one deadline](decisions/shared-window.md) | **Partly superseded** by [one-rate](decisions/one-rate.md), [few-senders](decisions/few-senders.md), [listing](decisions/listing.md) |
 | [Shared links with short queues](decisions/short-queues.md) | Current |
-| [Sites](decisions/sites.md) | Current |
+| [Sites](decisions/sites.md) | **Partly superseded** by [consensus-through-sites](decisions/consensus-through-sites.md), [shard-decoding](decisions/shard-decoding.md) |
 | [Small receipts that retired keys cannot forge](decisions/small-receipts.md) | Current |
 | [Reading the peer socket](decisions/socket-polling.md) | Current |
 | [A validator that is short of CPU time](decisions/starved-validators.md) | Current |
