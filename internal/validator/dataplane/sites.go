@@ -215,9 +215,10 @@ func (s *sites) sendSiteNotices() {
 	s.heartbeatTime = s.now
 	s.notifySiblings(new(Heartbeat))
 	s.router.UpdateOwnSite(s.now)
-	s.suspects = s.monitor.ListSuspects(s.now, s.router.ListOwnDistributors(), s.stretchTimeout(site.SilenceTimeout))
-	if s.publisher.ShouldPublish(s.now, s.suspects, len(s.current)) {
-		list := &SuspectList{Sequence: s.getClockSequence(), Suspects: s.suspects}
+	s.suspects = s.monitor.ListSuspects(s.now, s.router.ListOwnSources(), s.stretchTimeout(site.SilenceTimeout))
+	selected := s.publisher.SelectSuspects(s.now, s.suspects, s.router.ListOwnDistributors(), len(s.current))
+	if s.publisher.ShouldPublish(s.now, selected, len(s.current)) {
+		list := &SuspectList{Sequence: s.getClockSequence(), Suspects: selected}
 		s.router.RecordSuspects(s.now, s.self.id, site.SuspectList(*list))
 		s.emit(Broadcast{Message: list})
 		s.counters.SuspectLists++

@@ -103,7 +103,7 @@ func (n *siteNetwork) sendPacket(from, to protocol.ValidatorID, message dataplan
 	if getTestFirm(from) == getTestFirm(to) {
 		packet.delay = lanDelay
 	}
-	if to == siteSenderID || to == from || !n.filter(&packet) {
+	if to >= siteSenderID || to == from || !n.filter(&packet) {
 		return
 	}
 	if _, isShard := message.(*dataplane.ShardMessage); isShard && to < siteSize && from >= siteSize {

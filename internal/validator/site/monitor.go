@@ -174,7 +174,7 @@ func (m *Monitor) finishWindow(now time.Duration, distributors []protocol.Valida
 	m.ownPassedCount, m.windowStart = 0, now
 }
 
-// ListSuspects ends a heartbeat interval, and returns the sorted suspects. distributors is Router.ListOwnDistributors.
+// ListSuspects ends a heartbeat interval, and returns the sorted suspects. distributors is Router.ListOwnSources.
 func (m *Monitor) ListSuspects(now time.Duration, distributors []protocol.ValidatorID, silenceTimeout time.Duration) []protocol.ValidatorID {
 	m.finishWindow(now, distributors)
 	m.suspects = nil

@@ -222,7 +222,7 @@ func (r *Router) ListRecipients(shardKey uint32) (distributors, direct []protoco
 	return distributors, direct
 }
 
-// UpdateOwnSite applies the current peers, lists and statuses to ListOwnDistributors and ListPassRecipients.
+// UpdateOwnSite applies the current peers, lists and statuses to ListOwnDistributors, ListOwnSources and ListPassRecipients.
 func (r *Router) UpdateOwnSite(now time.Duration) {
 	r.buildRoutes(now, r.ownSite)
 	r.ownDistributors = r.ownDistributors[:0]
@@ -236,6 +236,16 @@ func (r *Router) UpdateOwnSite(now time.Duration) {
 
 // ListOwnDistributors returns the members through which relays should be sending to this validator's site.
 func (r *Router) ListOwnDistributors() []protocol.ValidatorID { return r.ownDistributors }
+
+// ListOwnSources omits from ListOwnDistributors those in this validator's published list, which pass it no shards.
+func (r *Router) ListOwnSources() (sources []protocol.ValidatorID) {
+	for _, route := range r.ownSite.routes {
+		if !slices.Contains(route.accusers, r.self) {
+			sources = append(sources, route.distributor)
+		}
+	}
+	return sources
+}
 
 // ListPassRecipients returns the siblings to which this validator passes a shard.
 func (r *Router) ListPassRecipients() []protocol.ValidatorID { return r.passRecipients }
