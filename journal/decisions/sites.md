@@ -61,3 +61,35 @@ With 2,000 validators in 250 sites, selecting a shard's recipients takes 2.6 µs
 The first rebuild took 330 to 620 µs, mostly for allocations.
 
 The pacer counts LAN traffic too. A member sends an eighth of its bytes over the uplink, so eight members at the uplink's rate just fill it, and the rate needed no change.
+
+## Direct copies near CPU saturation
+
+In `national-2000` on 240 hosts, 2.17 bytes entered a site for each payload byte. The counters cover the warm-up too, so these parts are estimates.
+
+| Part | For each payload byte | Source |
+| --- | --- | --- |
+| Each shard once, with clients' copies and parity | 1.45 | 77.5 million passed shards. A calm network has 1.39, so parity is no large cause |
+| Consensus | 0.1 to 0.2 | 0.24 MB/s for each member, partly through distributors |
+| Repairs | At most 0.1 | 182,000 requests, if each were for 32 shards |
+| Fetches | 0.04 to 0.20 | 3 GB from other firms, and 11.7 GB from the own firm, which has four sites |
+| The rest, probably direct copies | 0.2 to 0.6 | By subtraction; no counter has them |
+
+Of eight sampled validators, all dropped their consensus messages before the load, and one, on a slow host, dropped 19,000 data messages during it, against a mean of 600. So the queue drops are no general cause.
+
+Among 2,000 validators a list may change every 4 s, and a withdrawal waits up to 8 s. Small networks and the simulator have 250 ms, and hid two causes:
+
+- A listed sibling passes its accuser nothing until the withdrawal. The accuser already compared it again, and suspected it for twice as long. After 3 s of LAN faults, a site of four still got 1.31 copies of each shard
+  12 s later. The comparison now omits the published suspects.
+- Every member listed each short pause, and spent its rate limit. Once stale lists named over a minority, each accuser got direct copies. A member now defers a suspect that is already omitted, for one change interval.
+
+32 validators in four sites ran on six contended cores, at 4,000 transfers/s for 22 s, with the list intervals of 2,000 validators. A quarter of stake paused for 0.9 s, six times.
+
+| | Bytes into a site for each payload byte | Suspect lists | p99, s |
+| --- | --- | --- | --- |
+| Before | 2.37, 2.52, 2.55, 2.49 | 160, 166, 169, 161 | 3.8, 2.3, 4.4, 2.4 |
+| The first change | 2.43, 2.31 | 148, 148 | 2.9, 2.8 |
+| The first, and no lateness rule under CPU contention. Rejected | 2.52 | 152 | 3.2 |
+| **Both changes** | 2.21, 2.34, 2.28, 2.20 | 89, 97, 91, 77 | 3.4, 3.0, 2.5, 3.7 |
+
+A validator received about 1.9 in those runs, so the excess of its site about halved. Repair requests rose from 830 to 1,090 to between 1,070 and 1,340. The latency followed the host's other load, and shows no gain.
+Uniform CPU saturation without pauses caused almost no direct copies, and no suspect in the simulator's national study.
