@@ -48,3 +48,8 @@ The early step needs protocol version 5. Under version 4, with a slow disk, it l
 ## What is left
 
 A proposer could send its manifest and timestamp before it executes, so that both executions run at once. That needs a new message.
+
+## Outcome
+
+Both changes (commit 2ce137dc) are removed again. The lab's p99 was higher with them in all three pairs, and the joint simulator's test of dead siblings had a p99 of 4.9 s against its limit of 3.5 s.
+Only the model of loaded hosts showed a gain. The two serial executions of a round remain the next thing to try.

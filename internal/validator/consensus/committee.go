@@ -155,7 +155,7 @@ func (c *Core) findLeadingCandidate(r *round) (leader *candidate) {
 }
 
 // chooseCandidate returns the proposal to vote for, or nil. Step 0 waits for the best proposal; later
-// steps take the best validated one. Before its timeout, step 1 takes only a best proposal that step 0 would take too.
+// steps take the best validated one.
 func (c *Core) chooseCandidate(r *round, step uint8) *candidate {
 	if step == protocol.MaxCommitteeStep {
 		if leader := c.findLeadingCandidate(r); leader != nil && leader.block.validity == validityValid {
@@ -166,8 +166,6 @@ func (c *Core) chooseCandidate(r *round, step uint8) *candidate {
 		block := candidate.block
 		switch {
 		case c.isCandidateRejected(r, candidate) || !r.isJustified(block):
-		case step > 0 && (block.validity != validityValid || block.omitsOverdueBatch) && !c.pollTimer(r.period.getStepTimeout(step)):
-			return nil
 		case block.validity != validityValid:
 			if step == 0 {
 				return nil
@@ -297,6 +295,18 @@ func (c *Core) verifyTally(r *round, step *committeeStep, t *tally) {
 		c.recordFailure(vote.Validator)
 	}
 	t.unverified = nil
+}
+
+// recordSplit counts the periods whose step 0 votes name several blocks.
+func (c *Core) recordSplit(p *period, vote *CommitteeVote) {
+	switch step := &p.steps[0]; {
+	case vote.Step > 0 || step.isSplit || len(p.quorums) > 0:
+	case step.firstVote == nil:
+		step.firstVote = vote
+	case step.firstVote.Priority.Block != vote.Priority.Block:
+		step.isSplit = true
+		c.counters.CommitteeSplits++
+	}
 }
 
 // addAggregator sends a newly heard aggregator the stake vote that it has missed.

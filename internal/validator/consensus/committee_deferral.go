@@ -45,20 +45,14 @@ func (c *Core) verifyDeferredVotes(r *round) {
 			continue
 		}
 		hasEnded, seatCounts := c.pollTimer(p.getStepStart(number+1)), c.estimateSeats(r, number)
-		threshold := uint64(c.getCommitteeThreshold(r, p.Period, number))
-		c.verifyVotes(r, step, func(vote *CommitteeVote) bool { return hasEnded || 2*seatCounts[vote.Priority.Block] >= threshold })
-	}
-}
-
-// verifyVotes verifies and counts the deferred votes of step for which isNeeded is true.
-func (c *Core) verifyVotes(r *round, step *committeeStep, isNeeded func(*CommitteeVote) bool) {
-	votes := step.deferred
-	step.deferred = nil
-	for _, vote := range votes {
-		if !isNeeded(vote) {
-			step.deferred = append(step.deferred, vote)
-		} else if !r.epoch.equivocators.Contains(vote.Validator) {
-			c.acceptCommitteeVote(r, vote)
+		votes := step.deferred
+		step.deferred = nil
+		for _, vote := range votes {
+			if !hasEnded && 2*seatCounts[vote.Priority.Block] < uint64(c.getCommitteeThreshold(r, p.Period, number)) {
+				step.deferred = append(step.deferred, vote)
+			} else if !r.epoch.equivocators.Contains(vote.Validator) {
+				c.acceptCommitteeVote(r, vote)
+			}
 		}
 	}
 }

@@ -14,12 +14,6 @@ import (
 // newSplitFixture returns a fixture that holds two proposals, and the step 0 votes for each.
 func newSplitFixture(t *testing.T) (f *fixture, forBetter, forWorse []*consensus.CommitteeVote) {
 	f = newVotingFixture(t, 300)
-	forBetter, forWorse = f.receiveTwoProposals()
-	return f, forBetter, forWorse
-}
-
-// receiveTwoProposals returns the step 0 votes for each.
-func (f *fixture) receiveTwoProposals() (forBetter, forWorse []*consensus.CommitteeVote) {
 	first := f.buildProposal(initialWall)
 	proposals := []*consensus.Proposal{first, f.buildProposalFrom(int(first.Priority.Proposer)+1, initialWall)}
 	computePriority := func(proposal *consensus.Proposal) protocol.Hash {
@@ -33,7 +27,7 @@ func (f *fixture) receiveTwoProposals() (forBetter, forWorse []*consensus.Commit
 		f.receive(int(proposal.Priority.Proposer), proposal)
 	}
 	f.proofCount = 0
-	return f.buildCommitteeVotes(proposals[0], 0), f.buildCommitteeVotes(proposals[1], 0)
+	return f, f.buildCommitteeVotes(proposals[0], 0), f.buildCommitteeVotes(proposals[1], 0)
 }
 
 func (f *fixture) receiveCommitteeVotes(votes []*consensus.CommitteeVote) {

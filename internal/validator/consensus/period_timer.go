@@ -35,8 +35,6 @@ type periodTimer struct {
 	start     time.Duration
 	hasTimers bool
 	timers    periodTimers
-	// repairTime is the start of step 1 that detectSplit has set, or Never.
-	repairTime time.Duration
 	// end is the earliest time of the timeout vote.
 	end time.Duration
 	// maxTickWait bounds the wait for a tick quorum beyond the timer that it follows.
@@ -53,9 +51,9 @@ type periodTimer struct {
 // newPeriodTimer returns the timer of a period that starts at start or later.
 func newPeriodTimer(start time.Duration, period uint32, rules *protocol.Rules) periodTimer {
 	if rules.ConsensusMessageFormat >= extendedFormat {
-		return periodTimer{start: start, repairTime: Never, maxTickWait: Never}
+		return periodTimer{start: start, maxTickWait: Never}
 	}
-	return periodTimer{start: start, repairTime: Never, maxTickWait: computeTickWait(period)}
+	return periodTimer{start: start, maxTickWait: computeTickWait(period)}
 }
 
 // computeTickWait applies while validators of the previous release can take part. They send no ticks, so a tick quorum may be impossible.
@@ -80,14 +78,6 @@ func (w inheritedWaits) inheritWaits(p *period) (next inheritedWaits) {
 }
 
 func (t *periodTimer) getStepStart(step uint8) time.Duration {
-	if step == 1 {
-		return min(t.repairTime, t.getStepTimeout(step))
-	}
-	return t.getStepTimeout(step)
-}
-
-// getStepTimeout returns the latest start of step.
-func (t *periodTimer) getStepTimeout(step uint8) time.Duration {
 	return t.start + t.timers.priority + max(time.Duration(step)*t.timers.step-t.timers.stepAdvance, 0)
 }
 

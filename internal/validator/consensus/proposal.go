@@ -51,7 +51,6 @@ type candidate struct {
 func (c *Core) advanceSelection(r *round) {
 	// A decided round still needs a committee quorum for its certificate.
 	c.verifyDeferredVotes(r)
-	c.detectSplit(r)
 	if !c.isUndecided(r) || !c.startTimers(r) {
 		return
 	}

@@ -201,16 +201,7 @@ func (t *timing) isQueueing() bool {
 
 // isSaturated reports whether another round in flight would only wait for the CPU or the links.
 func (t *timing) isSaturated() bool {
-	return t.isShortOfCPU() || t.isQueueing() && t.getLinkDelay() > maxPathDelay
-}
-
-// getLinkDelay is the message delay without the proposer's build, which takes about as long as a local execution. Rounds that
-// overlap less have larger blocks, so a build that counted as a queue would keep them slow.
-func (t *timing) getLinkDelay() time.Duration {
-	if t.executionDurations.Len() == 0 {
-		return t.getMessageDelay()
-	}
-	return t.getMessageDelay() - t.executionDurations.Get(50)
+	return t.isShortOfCPU() || t.isQueueing() && t.getMessageDelay() > maxPathDelay
 }
 
 // copiesVotes reports whether committee, prepare and commit votes are sent twice.

@@ -74,17 +74,3 @@ func TestShortRoundsSlowDownOnlyForMuchLaterTimers(t *testing.T) {
 		}
 	}
 }
-
-func TestBuildTimeDoesNotCountAsAQueue(t *testing.T) {
-	for execution, isExpected := range map[time.Duration]bool{10 * time.Millisecond: true, 200 * time.Millisecond: false} {
-		measured := newTiming(250 * time.Millisecond)
-		for range 50 {
-			measured.addPriorityDelay(500 * time.Millisecond)
-			measured.addProposalOrder(false)
-			measured.executionDurations.Add(execution)
-		}
-		if measured.isSaturated() != isExpected {
-			t.Errorf("isSaturated is %t with priorities after 500ms and executions of %s, expected %t", !isExpected, execution, isExpected)
-		}
-	}
-}
