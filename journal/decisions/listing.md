@@ -31,7 +31,7 @@ With the real consensus, 48 validators on shared hosts and a halt of 15 s, the l
 `TestBatchesThatFewValidatorsHoldDoNotDelayOthers` failed 3 of the seeds 1 to 45 at 1e819df6, and 4 at 23854311. Requiring 16 answers for a penalized sender's batch had not ended that.
 A trace of four failing seeds showed honest proposals with dozens of batches that had been delivered to one validator, and that 3 to 12 honest ones now held. Three of the four lost a period.
 
-A few false answers give such a batch a positive margin. Each denial then brought an offer, and so another holder, until a majority was real. **A penalized sender's batches are now not offered.** None of the 45 seeds fails.
+A few false answers give such a batch a positive margin. Each denial then brought an offer, and so another holder, until a majority was real. **A penalized sender's batches are now not offered.** None of the 45 seeds failed then. With the other changes up to b8548326, none exceeds the limit during the attack, and seed 24 ends with a p99 of 5.7 s.
 
 The worst firm's added p99 on other seeds, from 101, with 18 validators, 30% of stake faulty and 300 ms of jitter. The limit is 4 s.
 

@@ -43,6 +43,8 @@ One run of `national-2000` at 9ac67fbb carried 13,800/s. The simulator showed no
 
 ## Open
 
+- `TestLossAtItsOwnHostDoesNotHoldBackTheLargestSender` passes on only 6 of the seeds 1 to 16 at fdbb6601, and on 5 at a31c8a43. The others have refusals, up to 13,150, or a p99 of up to 3.9 s. Four meet its first limit of 2 s.
+  So an unrelated change can fail it. In the one timeline that was read, the slow transfers were those of the first 2 s after the step.
 - The pinned seed 10 failed once, after an ignored batcher proposed batches that only it held. A sender now lists none of its own on trust while a request for acknowledgments is late.
 - Real `recovery-24` drains in 14.3 s, against 10.0 s for 78705e4 (one run each, on a busy host). Senders wait 2 s for the first block, and the pacer stayed at 20 MB/s on a link of 31.
 - Real `capacity-4` has a p99 of 3.2 s, against 2.5 s for 78705e4, all from the four seconds after the step. The host's load averages were 50 and 26. `national-12` has 0.76, 0.81 in its burst, and 0.75 s. Each is one run.

@@ -121,7 +121,7 @@ A model tester who wrote none of these changes reviewed each, mostly with mutati
 
 ## The tests that changed after 1e819df6
 
-A test may be replaced only by one as strict. A model that wrote none of the changes read each removed line of `git diff 1e819df6..23854311 -- '*_test.go'`, with its replacement. The verdicts are model-labelled.
+A test may be replaced only by one as strict. A model that wrote none of the changes read each removed line of `git diff 1e819df6..23854311 -- '*_test.go'`, with its replacement. A script listed the changed numbers in tests that were added in that time, up to fdbb6601. The verdicts are model-labelled.
 
 | Test | Change | Verdict | Now |
 | --- | --- | --- | --- |
@@ -129,6 +129,7 @@ A test may be replaced only by one as strict. A model that wrote none of the cha
 | `TestLagWithinBlockSpreadIsNoFailureAtShortRounds` (acfa184a) | A lag of three blocks may repeat 150 transfers instead of none | **Weaker, by design:** 750 ms exceeds the new hedge delay. It also left a lag of two blocks untested | None at one and two blocks. At three, at most 120 in the first 2 s (100 to 112 in 60 runs), and none in the next 16 s. **The old limit at three blocks is not restored** |
 | `TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt` (837796bc) | The refused backlog rose from 1 to 2 MB | **Weaker.** One of four firms is now guaranteed 1.4 MB | 1 MB again, among eight firms. Another test pins the guarantee |
 | `TestCapacityDoublesWithTheLoadAndThenStaysUnderTheOneThatLostShards` (9bf4dc75) | It no longer expects a higher load to end the memory of a loss | **Weaker.** That rule was deleted for the proven rate, which has its own tests. But nothing checked the rounds until the memory ends | It asserts the rate of each of those rounds |
+| `TestLossAtItsOwnHostDoesNotHoldBackTheLargestSender` (a31c8a43) | Its p99 may be 3 s instead of 2 s | **Weaker.** Its seed already took 2.17 s before that commit, and takes 2.36 s at fdbb6601 | **Not restored,** because the system misses it. See [proven-rate.md](../decisions/proven-rate.md#open) |
 | `TestOnlyOvercommittedCoresGetTimerSlack` (939791fe) | It compares with the inherited slack | As strict: equality replaces an upper bound. It sets twice the threshold, because the threshold's slack equals the inherited one | Kept |
 | `TestExecutionsOfLongRoundsFitTheDocumentedMemory` (b5f8d6bf) | Deleted | Stricter. It expected a failure. The limits no longer depend on the interval, so the passing test covers long rounds | Kept |
 | The tests of default block limits (b5f8d6bf) | They follow the smaller default | As strict. The capacity scenarios' check moved to the lab's plan, with the same numbers | Kept |
