@@ -43,6 +43,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [An unpredictable fallback seed](decisions/fallback-seed.md) | Current |
 | [Sending to 1,000 and 2,000 peers](decisions/fan-out.md) | Current |
 | [One route from the queue](decisions/few-senders.md) | Current |
+| [The forward deadline under a high load](decisions/requeues-under-load.md) | Current |
 | [A fleet from one inventory](decisions/fleet.md) | Current |
 | [A validator behind an overloaded link](decisions/heavy-loss.md) | Current |
 | [Hedges on a ledger that is slow at every validator](decisions/hedges-on-a-slow-ledger.md) | Current |
