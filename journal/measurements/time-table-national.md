@@ -144,3 +144,10 @@ One run each, on hosts with 6% steal time at the median and 24 to 28% at the 90t
 
 - **The gateways no longer collapse, and the ledger carries the load, in a slow equilibrium.** Validators accepted 775,000 transfers for 640,000 offered, and a batch took 0.5 to 1 s to spread, against 0.15 s without load.
 - **More validators for a client made it worse,** against my expectation from 192 validators.
+
+## The questions after the rules for copies and suspects
+
+7. **Does `national-2000` leave its slow equilibrium without the client's copies?**
+8. **Do the fixes for heavy loss, repairs and the pacer bring `halt-2000` and `instant-jitter-2000` to their targets?** None of them has run under jitter at this size, where 64 validators stayed behind.
+
+Three runs on 250 hosts and a collector. `halt-2000` has its whole length.
