@@ -51,3 +51,21 @@ It also fixed two bugs:
 - A repetition cancels a submission, which leaves its IDs unknown in the client. Such an ID stayed in memory for at least 12 minutes after its position: about 4,000 for each request above, and now none.
 
 A block of 100,000 plain transfers on one core (`BenchmarkPruning`, six alternating runs on a shared host) took 75 to 93 ms before and 76 to 91 ms after.
+
+## Large returns and retries
+
+A chain is signed whole before it is submitted, and each return needs a proof. With 8 workers and a round trip of 40 ms, 5,000 proofs took 25 s of the request's 30 s wait, also in the retry of a settled message, which then looked up each conflict.
+So every attempt left about half of the returns PDNG. The proofs now use all 32 permits, and a bulk lookup first finishes the payments that have a position.
+`NewChain` keeps its own lookup, because an ID may get a position while the proofs are read.
+
+Seconds for 5,000 payments at 40 ms, one run each:
+
+| Request | Method | Without chains | Before | After |
+| --- | --- | --- | --- | --- |
+| pacs.004 | Processes on a shared host, 1 s rounds | 41.4 | 64.3, with 3,221 PDNG | 43.6 |
+| Its retry | The same | 47.5 | | 33.5 |
+| Retry of pacs.004 | Virtual time | | 62.8 | 31.4 |
+| Retry of pacs.008 | Virtual time | | 6.5 | 0.08 |
+| Retry of JSON | Virtual time | | 6.4 | 0.04 |
+
+About 31 s of each pacs.004 are two reads of each original, before the wait begins.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -53,5 +54,55 @@ func TestRejectedListShortensAPageThatExceedsTheBudget(t *testing.T) {
 		if listedCount != count {
 			f.Errorf("the pages have %d payments, expected %d", listedCount, count)
 		}
+	})
+}
+
+func TestLargeRequestAndItsRetryCompleteWithinTheirWait(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const count, roundTripTime = 300, 400 * time.Millisecond
+		var payments, returns, batch []string
+		for number := range count {
+			payments, batch = append(payments, buildTransaction(number, "1")), append(batch, buildPayment(fmt.Sprint("payment-", number), "F1-1", "1"))
+			returns = append(returns, fmt.Sprintf(`<TxInf><RtrId>R%d</RtrId>%s<RtrdIntrBkSttlmAmt Ccy="USD">1</RtrdIntrBkSttlmAmt>%s</TxInf>`, number, formatOriginal(number, number), buildAgent("InstdAgt", "<BICFI>AAAAUS33</BICFI>")))
+		}
+		var redundantCount atomic.Int64
+		delayRequest := func(request *http.Request) error {
+			if strings.HasSuffix(request.URL.Path, "/proof") || strings.HasSuffix(request.URL.Path, "/transactions") {
+				redundantCount.Add(1)
+			}
+			select {
+			case <-time.After(roundTripTime):
+			case <-request.Context().Done():
+			}
+			return request.Context().Err()
+		}
+		payer, payee := f.newInterceptedConnector(0, delayRequest), f.newInterceptedConnector(1, delayRequest)
+		expected := strings.TrimSuffix(strings.Repeat("ACSC, ", count), ", ")
+		// The proofs take 4 s with 32 concurrent reads, and 15 s with 8. A lookup for each payment of the retry takes 4 s.
+		for _, query := range []string{"?wait_ms=15000", "?wait_ms=2000"} {
+			redundantCount.Store(0)
+			payer.requireStatusesAt("/v1/iso20022"+query, buildCreditTransfer(payments...), expected)
+			response := payer.requireResponse("/v1/payment-batches"+query, `{"payments": [`+strings.Join(batch, ",")+`]}`, http.StatusOK)
+			if settledCount := strings.Count(response.Body.String(), `"status":"settled"`); settledCount != count {
+				f.Fatalf("%d JSON payments are settled, expected %d", settledCount, count)
+			}
+			time.Sleep(time.Second)
+			payee.requireStatusesAt("/v1/iso20022"+query, buildDocument("pacs.004.001.10", "PmtRtr", buildSettlementContent(returns)), expected)
+			time.Sleep(time.Second)
+		}
+		if redundantCount.Load() != 0 {
+			f.Errorf("the retries made %d proof reads and submissions, expected 0", redundantCount.Load())
+		}
+	})
+}
+
+func TestRetryWithPaidAndChangedPaymentsKeepsTheOrderOfTheNewOnes(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer := f.newConnector(0)
+		payments, expected := buildUnderfundedPayments()
+		payer.requireBatchOutcomes("settled, settled", payments[0], payments[100])
+		payer.requireBatchOutcomes(expected, payments...)
+		payments[0] = buildPayment("payment-0", "F1-1", "1")
+		payer.requireBatchOutcomes(strings.Replace(expected, "settled", "refused id_conflict", 1), payments...)
 	})
 }

@@ -303,15 +303,20 @@ func (p *payer) readFirstOutcome(ctx context.Context, id protocol.TransferID, ex
 	case record.Status == client.StatusPending:
 		return finality.Outcome{Status: client.StatusPending}, true
 	}
+	return p.convertFirstRecord(ctx, record, expected), true
+}
+
+// convertFirstRecord returns the outcome of record, which has a position, if it has the expected fingerprint, and otherwise a conflict.
+func (p *payer) convertFirstRecord(ctx context.Context, record *client.TransferRecord, expected customerdata.Fingerprint) finality.Outcome {
 	if record.Transfer != nil {
 		first, err := p.keyring.ReadContent(ctx, record.Transfer)
 		if err != nil && !record.Transfer.Kind.IsSignedEnding() {
-			return finality.NewFailure(client.CodeUnavailable, "the key was used, but its content cannot be compared: %v", err), true
+			return finality.NewFailure(client.CodeUnavailable, "the key was used, but its content cannot be compared: %v", err)
 		}
 		if customerdata.ComputeFingerprint(*record.Transfer, first) == expected {
-			return finality.ConvertRecord(record), true
+			return finality.ConvertRecord(record)
 		}
 	}
 	// The caller may lack the account of that payment, so only a status request shows its outcome.
-	return *finality.NewRefusal(client.CodeIDConflict, "the key was used with other content"), true
+	return *finality.NewRefusal(client.CodeIDConflict, "the key was used with other content")
 }

@@ -52,12 +52,17 @@ func TestSigningFailureIsNeverFinal(t *testing.T) {
 		}
 		message := buildCreditTransfer(buildTransaction(1, "1"), buildTransaction(2, "1"))
 		// In the second pass, every request is the retry of one that has settled.
-		for range 2 {
+		for _, isRetry := range []bool{false, true} {
 			signer.isDown.Store(true)
 			time.Sleep(2 * monitorInterval)
 			payer.requireResponse("/readyz", "", http.StatusServiceUnavailable, "HSM")
 			for _, request := range requests {
-				body := payer.requireResponse(request[0], request[1], http.StatusServiceUnavailable, `"pending"`, "CKR_DEVICE_REMOVED").Body.String()
+				expectedStatus, expectedParts := http.StatusServiceUnavailable, []string{`"pending"`, "CKR_DEVICE_REMOVED"}
+				if isRetry && request[0] == "/v1/payment-batches" {
+					// A batch of several transactions is looked up before it is signed.
+					expectedStatus, expectedParts = http.StatusOK, []string{`"settled"`}
+				}
+				body := payer.requireResponse(request[0], request[1], expectedStatus, expectedParts...).Body.String()
 				if finalStatusPattern.MatchString(body) {
 					f.Errorf("%s has a final failure: %.500s", request[0], body)
 				}

@@ -62,6 +62,9 @@ func countSharingPayments(sequence []*payment) int {
 
 // sendSequence sends one request's payments from one account, so that they get the results of their order.
 func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
+	if countSharingPayments(sequence) < len(sequence) {
+		sequence = p.finishDecidedPayments(admitted, sequence)
+	}
 	// skippedAmount sums the payments that are pending for a cause of their own. The rest proceeds while the funds cover those too.
 	var skippedAmount client.Total
 	var skippedID protocol.TransferID
@@ -86,6 +89,44 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 		}
 		sequence = sequence[count:]
 	}
+}
+
+// finishDecidedPayments is finishIfDecided, with bulk lookups, for the payments of sequence that admitted started. It returns the other
+// payments in order, including those whose lookup failed. Without it, a retry costs a lookup for each payment and a proof for each return.
+func (p *payer) finishDecidedPayments(admitted *admission, sequence []*payment) []*payment {
+	var ids []protocol.TransferID
+	indexes := make(map[protocol.TransferID]int)
+	for index, next := range sequence {
+		if next.admission == admitted {
+			ids, indexes[next.transfer.ID] = append(ids, next.transfer.ID), index
+		}
+	}
+	ctx, cancel := context.WithTimeout(p.lifetime, lookup.ReadTimeout)
+	defer cancel()
+	undecided, chunks := slices.Clone(sequence), slices.Collect(slices.Chunk(ids, client.MaxLookupIDs))
+	_ = lookup.ForEachIndex(len(chunks), func(chunkIndex int) error {
+		response, err := p.ledger.LookUpTransfers(ctx, p.config.Client.Firm, chunks[chunkIndex])
+		if err != nil {
+			return err
+		}
+		records := make(map[protocol.TransferID]*client.TransferRecord)
+		for index := range response.Transfers {
+			records[response.Transfers[index].ID] = &response.Transfers[index]
+		}
+		return lookup.ForEachIndex(len(chunks[chunkIndex]), func(idIndex int) error {
+			id := chunks[chunkIndex][idIndex]
+			record, unsent := records[id], sequence[indexes[id]]
+			if record == nil || record.Position.Height == 0 {
+				return nil
+			}
+			if result := p.convertFirstRecord(ctx, record, unsent.fingerprint); result.Status != client.StatusPending {
+				result.HasNoEffect, undecided[indexes[id]] = true, nil
+				p.finishPayment(unsent, result)
+			}
+			return nil
+		})
+	})
+	return slices.DeleteFunc(undecided, func(next *payment) bool { return next == nil })
 }
 
 // sendPrefix sends as many of the first maxCount payments of sequence as keep their order, and returns that number once they are finished.
@@ -138,7 +179,8 @@ func (p *payer) buildChain(sequence []*payment, roundInterval time.Duration) (_ 
 	ctx, cancel := context.WithTimeout(p.lifetime, p.config.Client.Expiry)
 	defer cancel()
 	transactions := make([]*protocol.Transaction, len(groups))
-	_ = lookup.ForEachIndex(len(groups), func(index int) (err error) {
+	// Each return needs a round trip for its proof, and nothing is submitted before the last.
+	_ = lookup.ForEachIndexWithWorkers(len(groups), lookup.MaxConcurrentLookups, func(index int) (err error) {
 		transactions[index], err = p.signPayments(ctx, groups[index])
 		return err
 	})

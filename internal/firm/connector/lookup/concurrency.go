@@ -15,12 +15,17 @@ const MaxWorkersPerRequest = 8
 
 // ForEachIndex calls visit concurrently for the indexes below count. It stops at the first error, and returns it.
 func ForEachIndex(count int, visit func(index int) error) error {
+	return ForEachIndexWithWorkers(count, MaxWorkersPerRequest, visit)
+}
+
+// ForEachIndexWithWorkers is ForEachIndex with at most maxWorkerCount concurrent visits.
+func ForEachIndexWithWorkers(count, maxWorkerCount int, visit func(index int) error) error {
 	if count == 1 {
 		return visit(0)
 	}
 	var group errgroup.Group
 	var nextIndex atomic.Int64
-	for range min(count, MaxWorkersPerRequest) {
+	for range min(count, maxWorkerCount) {
 		group.Go(func() error {
 			for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
 				if err := visit(index); err != nil {
