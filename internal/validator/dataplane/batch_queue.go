@@ -261,7 +261,7 @@ func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error)
 		limit = q.byteLimit
 	}
 	share := limit * flow.GetWeight() / max(q.backloggedWeight, flow.GetWeight())
-	share = max(share, flow.GetWeight()*minSurgeLoad*maxQueueWait.Seconds(), maxBatchBytes)
+	share = max(share, flow.GetWeight()*minExcessLoad*maxQueueWait.Seconds(), maxBatchBytes)
 	if flow.Len() == 0 || float64(q.getByteCount()) < limit || float64(flow.GetTotalCost()) < share {
 		return nil
 	}

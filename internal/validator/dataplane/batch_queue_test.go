@@ -67,7 +67,7 @@ func TestAdmissionOfAFirmWithinItsGuaranteeIgnoresTheRateAndAFlood(t *testing.T)
 			q.pushSubmission(newTestTransaction(fingerprint, 2, transactionBytes))
 			q.updateLimit(0, false)
 		}
-		expected := max(int(minSurgeLoad)/firmCount, maxBatchBytes)
+		expected := max(int(minExcessLoad)/firmCount, maxBatchBytes)
 		if byteCount := q.getFirmByteCount(2); byteCount < expected || byteCount > expected+transactionBytes {
 			t.Errorf("one of %d firms was refused at %d bytes, expected %d", firmCount, byteCount, expected)
 		}

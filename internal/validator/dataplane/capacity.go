@@ -9,12 +9,12 @@ import (
 
 // journal/decisions/one-rate.md has the measurements behind these values. Rates are in shard bytes a second.
 const (
-	// A load under minSurgeLoad fits the slowest supported link, of 100 Mbit/s.
-	minSurgeLoad = 5.5e6
+	// A load under minExcessLoad fits the slowest supported link, of 100 Mbit/s.
+	minExcessLoad = 5.5e6
 	// minResumeRate is the least capacity after an overdue block, and minCapacity the least under congestion.
 	minResumeRate, minCapacity = 1 << 20, 256 << 10
 
-	// A severity of 1 is a queue of queueTarget, or a loss of toleratedLoss above the calm one.
+	// A severity of 1 is a queue of queueTarget, or a loss of toleratedLoss above the baseline one.
 	queueTarget, toleratedLoss = 400 * time.Millisecond, 0.05
 	// The gain falls from maxGain with the severity, and is 1 at a severity of 1.
 	maxGain, minGain = 1.4, 0.7
@@ -32,9 +32,9 @@ const (
 	overdueDecay = 0.25
 	// A quorum delay counts for quorumDelayLifetime.
 	quorumDelayLifetime = 2 * time.Second
-	// Congestion leaves the capacity calmHeadroom above the calm load, and an overdue block resumeHeadroom above it.
-	calmHeadroom, resumeHeadroom = 1.2, 1.5
-	linkGain                     = 1.25
+	// Congestion leaves the capacity baselineHeadroom above the baseline load, and an overdue block resumeHeadroom above it.
+	baselineHeadroom, resumeHeadroom = 1.2, 1.5
+	linkGain                         = 1.25
 	// Up to safeLinkShare of a validator's part of its link, a drain has the gain drainGain.
 	safeLinkShare, drainGain = 0.6, 4
 
@@ -48,7 +48,7 @@ const (
 // Only congestion or an overdue block lowers it, so it survives idle periods.
 //
 // A slower or lossier path looks like congestion. So that takes the estimate no lower than the load that was last carried
-// without a backlog, the calm load, and the base delay is measured again at that load. Loss that a lower load does not end is the path's.
+// without a backlog, the baseline load, and the base delay is measured again at that load. Loss that a lower load does not end is the path's.
 type capacity struct {
 	*environment
 	bytesPerSecond, linkRate float64
@@ -61,8 +61,8 @@ type capacity struct {
 	// highLoadTime is when the load was last high enough to cause loss.
 	highLoadTime time.Duration
 
-	// These have a sample for each calm turn.
-	calmLoads, calmDeliveryRatios percentile.Window[float64]
+	// These have a sample for each baseline turn.
+	baselineLoads, baselineDeliveryRatios percentile.Window[float64]
 
 	// baseDelays has one sample for each turn, so that faulty batchers' reports weigh by their stake. It is
 	// ownDelay if this validator has measured one since the previous turn, and otherwise reportedDelay.
@@ -86,12 +86,12 @@ type congestion struct {
 
 func newCapacity(e *environment) *capacity {
 	c := &capacity{
-		environment: e, bytesPerSecond: minSurgeLoad, linkRate: math.Inf(1), congestion: congestion{deliveryRatio: 1},
+		environment: e, bytesPerSecond: minExcessLoad, linkRate: math.Inf(1), congestion: congestion{deliveryRatio: 1},
 		congestionTime: distantPast, latestDelayTime: distantPast, baseDelays: percentile.NewWindow[time.Duration](recentBlockCount),
-		calmLoads: percentile.NewWindow[float64](recentBlockCount), calmDeliveryRatios: percentile.NewWindow[float64](recentBlockCount),
+		baselineLoads: percentile.NewWindow[float64](recentBlockCount), baselineDeliveryRatios: percentile.NewWindow[float64](recentBlockCount),
 	}
-	c.calmLoads.Add(0)
-	c.calmDeliveryRatios.Add(1)
+	c.baselineLoads.Add(0)
+	c.baselineDeliveryRatios.Add(1)
 	return c
 }
 
@@ -144,7 +144,7 @@ func (c *capacity) recordQuorumDelay(delay time.Duration) {
 	c.latestDelay, c.latestDelayTime = delay, c.now
 	sample := min(delay, c.getBaseDelay())
 	// A backlog that leaves this much of the capacity unused has another cause than a queue.
-	if c.isCalm() || c.getRate() > resumeHeadroom*c.getLoad() {
+	if c.isAtBaseline() || c.getRate() > resumeHeadroom*c.getLoad() {
 		sample = min(delay, maxBaseDelay)
 	}
 	if c.ownDelay == 0 {
@@ -161,32 +161,36 @@ func (c *capacity) recordTurn() {
 	}
 	c.ownDelay, c.reportedDelay = 0, 0
 	if !c.hasBacklog {
-		c.calmDeliveryRatios.Add(c.deliveryRatio)
+		c.baselineDeliveryRatios.Add(c.deliveryRatio)
 	}
 	if own, quorum := c.computeSeverities(); own > 1 && quorum > 1 && c.latestDelay > maxBaseDelay+queueTarget {
-		// No path is this slow, so the calm load itself no longer fits.
-		c.calmLoads.Add(min(c.calmLoads.Get(50), c.getLoad()/calmHeadroom))
+		// No path is this slow, so the baseline load itself no longer fits.
+		c.baselineLoads.Add(min(c.baselineLoads.Get(50), c.getLoad()/baselineHeadroom))
 	} else if !c.hasBacklog {
-		c.calmLoads.Add(c.getLoad())
+		c.baselineLoads.Add(c.getLoad())
 	}
 }
 
-func (c *capacity) getCalmDeliveryRatio() float64 { return c.calmDeliveryRatios.Get(50) }
+func (c *capacity) getBaselineDeliveryRatio() float64 { return c.baselineDeliveryRatios.Get(50) }
 
-func (c *capacity) getFloor() float64 { return max(calmHeadroom*c.calmLoads.Get(50), minCapacity) }
+func (c *capacity) getFloor() float64 {
+	return max(baselineHeadroom*c.baselineLoads.Get(50), minCapacity)
+}
 
-// getSurgeLoad returns the load above which no two recent turns have shown that it fits.
-func (c *capacity) getSurgeLoad() float64 { return max(fastGain*c.calmLoads.Get(80), minSurgeLoad) }
+// getExcessLoad returns the load above which no two recent turns have shown that it fits.
+func (c *capacity) getExcessLoad() float64 {
+	return max(fastGain*c.baselineLoads.Get(80), minExcessLoad)
+}
 
-func (c *capacity) isSurging() bool { return c.getLoad() > c.getSurgeLoad() }
+func (c *capacity) exceedsBaseline() bool { return c.getLoad() > c.getExcessLoad() }
 
-func (c *capacity) isCalm() bool { return !c.hasBacklog || c.bytesPerSecond <= c.getFloor() }
+func (c *capacity) isAtBaseline() bool { return !c.hasBacklog || c.bytesPerSecond <= c.getFloor() }
 
 // computeSeverities returns the congestion of this validator's own reception, and that of the quorum.
 func (c *capacity) computeSeverities() (own, quorum float64) {
 	own = float64(c.validationWait) / float64(queueTarget)
 	if c.hasBacklog {
-		own = max(own, min((c.getCalmDeliveryRatio()-c.deliveryRatio)/toleratedLoss, maxLaggingSeverity))
+		own = max(own, min((c.getBaselineDeliveryRatio()-c.deliveryRatio)/toleratedLoss, maxLaggingSeverity))
 	}
 	if c.now-c.latestDelayTime < quorumDelayLifetime {
 		quorum = min(float64(c.latestDelay-c.getBaseDelay())/float64(queueTarget), maxLaggingSeverity)
@@ -194,7 +198,7 @@ func (c *capacity) computeSeverities() (own, quorum float64) {
 	return own, quorum
 }
 
-// measurePathLoss replaces the calm delivery ratio during a backlog, once the load has been too low for lossLag to explain the latest one.
+// measurePathLoss replaces the baseline delivery ratio during a backlog, once the load has been too low for lossLag to explain the latest one.
 // It compares the rate that is sent, because the load that arrives stays low behind a full link too.
 func (c *capacity) measurePathLoss() {
 	lowLoad := c.getFloor()
@@ -204,10 +208,10 @@ func (c *capacity) measurePathLoss() {
 	if min(c.bytesPerSecond, c.getLoad()/max(c.deliveryRatio, minDeliveryRatio)) > lowLoad {
 		c.highLoadTime = c.now
 	}
-	hasChanged := math.Abs(c.getCalmDeliveryRatio()-c.deliveryRatio) > toleratedLoss
+	hasChanged := math.Abs(c.getBaselineDeliveryRatio()-c.deliveryRatio) > toleratedLoss
 	if hasChanged && c.hasBacklog && c.now-c.highLoadTime > lossLag && !c.chain.isBlockOverdue(c.now) {
 		for range recentBlockCount {
-			c.calmDeliveryRatios.Add(c.deliveryRatio)
+			c.baselineDeliveryRatios.Add(c.deliveryRatio)
 		}
 		c.congestionTime = distantPast
 	}
@@ -221,7 +225,7 @@ func (c *capacity) updateRate(latest congestion) {
 	c.measurePathLoss()
 	if c.chain.isBlockOverdue(c.now) {
 		// The backlog leaves all senders at once, before any of them has seen congestion.
-		floor := max(resumeHeadroom*c.calmLoads.Get(50), c.computeSafeRate(), minResumeRate)
+		floor := max(resumeHeadroom*c.baselineLoads.Get(50), c.computeSafeRate(), minResumeRate)
 		c.bytesPerSecond = min(c.bytesPerSecond, max(c.bytesPerSecond*math.Pow(overdueDecay, elapsedSeconds), floor))
 		return
 	}
@@ -237,9 +241,9 @@ func (c *capacity) updateRate(latest congestion) {
 	switch {
 	case own <= 1:
 		// Faulty relays can delay a quorum at any load, and the window already slows a sender in proportion.
-		floor = max(floor, resumeHeadroom*fastGain*c.calmLoads.Get(50), minSurgeLoad)
+		floor = max(floor, resumeHeadroom*fastGain*c.baselineLoads.Get(50), minExcessLoad)
 	case c.validationWait > c.getTargetDelay() && (c.chain.isRecovering(c.now) || float64(c.unsentBytes) > c.getFloor()):
-		// The workers no longer carry the calm load. Without a large backlog, perhaps only this validator is slow.
+		// The workers no longer carry the baseline load. Without a large backlog, perhaps only this validator is slow.
 		floor = minCapacity
 	}
 	c.bytesPerSecond = min(c.bytesPerSecond, max(gain*c.getLoad(), floor))
@@ -255,18 +259,18 @@ func (c *capacity) updateRate(latest congestion) {
 func (c *capacity) raiseRate(gain, severity float64) {
 	load := c.getLoad()
 	target := gain * load
-	switch calmTime := c.now - c.congestionTime; {
-	case calmTime < congestionMemory:
-		target = min(target, c.congestedLoad*(initialProbeShare+probeAcceleration*calmTime.Seconds()*calmTime.Seconds()))
+	switch baselineTime := c.now - c.congestionTime; {
+	case baselineTime < congestionMemory:
+		target = min(target, c.congestedLoad*(initialProbeShare+probeAcceleration*baselineTime.Seconds()*baselineTime.Seconds()))
 	case c.chain.isRecovering(c.now):
 		if severity < 0.5 {
 			target = max(target, min(drainGain*load, c.computeSafeRate()))
 		}
 	case !c.hasBacklog:
-		target = max(fastGain*load, c.getSurgeLoad())
+		target = max(fastGain*load, c.getExcessLoad())
 	case severity < 0.5:
 		target = fastGain * load
 	}
 	// The load counts the shards that arrive, and the capacity those that are sent.
-	c.bytesPerSecond = max(c.bytesPerSecond, target/max(c.getCalmDeliveryRatio(), minDeliveryRatio))
+	c.bytesPerSecond = max(c.bytesPerSecond, target/max(c.getBaselineDeliveryRatio(), minDeliveryRatio))
 }

@@ -7,13 +7,13 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const testBaseDelay, testCalmLoad = 600 * time.Millisecond, 3e6
+const testBaseDelay, testBaselineLoad = 600 * time.Millisecond, 3e6
 
-// newCalmCapacity has measured testBaseDelay at testCalmLoad.
-func newCalmCapacity() *capacity {
+// newBaselineCapacity has measured testBaseDelay at testBaselineLoad.
+func newBaselineCapacity() *capacity {
 	c := newCapacity(newTestEnvironment(4, 1))
 	for range recentBlockCount {
-		c.observeLoad(testCalmLoad, testBaseDelay, congestion{deliveryRatio: 1})
+		c.observeLoad(testBaselineLoad, testBaseDelay, congestion{deliveryRatio: 1})
 		c.recordTurn()
 	}
 	return c
@@ -31,8 +31,8 @@ func (c *capacity) observeLoad(load float64, quorumDelay time.Duration, latest c
 var backlogWithoutLoss = congestion{hasBacklog: true, deliveryRatio: 1}
 
 func TestCapacityDoublesWithTheLoadAndThenStaysUnderTheOneThatLostShards(t *testing.T) {
-	c := newCalmCapacity()
-	requireNear(t, "the calm rate", c.getRate(), fastGain*testCalmLoad)
+	c := newBaselineCapacity()
+	requireNear(t, "the baseline rate", c.getRate(), fastGain*testBaselineLoad)
 	c.observeLoad(11e6, testBaseDelay, backlogWithoutLoss)
 	requireNear(t, "the rate without a queue", c.getRate(), 22e6)
 	c.observeLoad(20e6, testBaseDelay+2*queueTarget, backlogWithoutLoss)
@@ -52,7 +52,7 @@ func TestCapacityDoublesWithTheLoadAndThenStaysUnderTheOneThatLostShards(t *test
 }
 
 func TestCapacitySurvivesIdleTimeAndStaysNearTheLink(t *testing.T) {
-	c := newCalmCapacity()
+	c := newBaselineCapacity()
 	c.observeLoad(50e6, testBaseDelay, backlogWithoutLoss)
 	for range time.Hour / testRoundInterval {
 		c.observeLoad(1000, testBaseDelay, congestion{deliveryRatio: 1})
@@ -71,23 +71,23 @@ func TestEachSignOfCongestionLowersCapacityToItsFloor(t *testing.T) {
 		load, expected float64
 	}{
 		"loss":                       {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, 5e6, 0.9 * 5e6},
-		"loss at the calm load":      {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, testCalmLoad, calmHeadroom * testCalmLoad},
-		"a slow quorum alone":        {4 * testBaseDelay, backlogWithoutLoss, load, fastGain * testCalmLoad},
-		"slow workers":               {testBaseDelay, congestion{deliveryRatio: 1, validationWait: 2 * time.Second}, testCalmLoad, calmHeadroom * testCalmLoad},
-		"slow workers and a backlog": {testBaseDelay, congestion{deliveryRatio: 1, validationWait: 2 * time.Second, unsentBytes: 2 * testCalmLoad}, testCalmLoad, minGain * testCalmLoad},
+		"loss at the baseline load":  {testBaseDelay, congestion{hasBacklog: true, deliveryRatio: 0.8}, testBaselineLoad, baselineHeadroom * testBaselineLoad},
+		"a slow quorum alone":        {4 * testBaseDelay, backlogWithoutLoss, load, fastGain * testBaselineLoad},
+		"slow workers":               {testBaseDelay, congestion{deliveryRatio: 1, validationWait: 2 * time.Second}, testBaselineLoad, baselineHeadroom * testBaselineLoad},
+		"slow workers and a backlog": {testBaseDelay, congestion{deliveryRatio: 1, validationWait: 2 * time.Second, unsentBytes: 2 * testBaselineLoad}, testBaselineLoad, minGain * testBaselineLoad},
 	} {
-		c := newCalmCapacity()
+		c := newBaselineCapacity()
 		c.observeLoad(test.load, test.quorumDelay, test.congestion)
 		requireNear(t, "the rate after "+name, c.getRate(), test.expected)
 	}
 }
 
-func TestSlowerAndLossierPathIsMeasuredAgainAtTheCalmLoad(t *testing.T) {
+func TestSlowerAndLossierPathIsMeasuredAgainAtTheBaselineLoad(t *testing.T) {
 	const slowDelay, deliveryRatio = testBaseDelay + 2*queueTarget, 0.8
-	c, lossy := newCalmCapacity(), congestion{hasBacklog: true, deliveryRatio: deliveryRatio}
-	for turnCount := 0; c.getBaseDelay() != slowDelay || c.getCalmDeliveryRatio() != deliveryRatio; turnCount++ {
+	c, lossy := newBaselineCapacity(), congestion{hasBacklog: true, deliveryRatio: deliveryRatio}
+	for turnCount := 0; c.getBaseDelay() != slowDelay || c.getBaselineDeliveryRatio() != deliveryRatio; turnCount++ {
 		c.observeLoad(c.getRate()/2, slowDelay, lossy)
-		if c.recordTurn(); c.getRate() < testCalmLoad || turnCount > recentBlockCount {
+		if c.recordTurn(); c.getRate() < testBaselineLoad || turnCount > recentBlockCount {
 			t.Fatalf("after %d turns the rate is %.0f and the base delay %v", turnCount, c.getRate(), c.getBaseDelay())
 		}
 	}
@@ -116,7 +116,7 @@ func TestMinorityOfFalseReportsDoesNotMoveTheBaseDelay(t *testing.T) {
 
 func TestLaggingLossDoesNotCompoundAtOnce(t *testing.T) {
 	const peakLoad = 20e6
-	c, lossy := newCalmCapacity(), congestion{hasBacklog: true, deliveryRatio: 0.8}
+	c, lossy := newBaselineCapacity(), congestion{hasBacklog: true, deliveryRatio: 0.8}
 	c.observeLoad(peakLoad, testBaseDelay, backlogWithoutLoss)
 	c.load.perSecond = peakLoad / 4
 	c.updateRate(lossy)
@@ -129,7 +129,7 @@ func TestDrainRisesFastUpToTheFirmsPartOfTheLink(t *testing.T) {
 	c.setLinkRate(linkRate)
 	c.now += time.Minute
 	c.updateRate(backlogWithoutLoss)
-	requireNear(t, "the rate after a halt", c.getRate(), minSurgeLoad)
+	requireNear(t, "the rate after a halt", c.getRate(), minExcessLoad)
 	c.applyTestBlock(1)
 	for _, step := range [][2]float64{{5e6, drainGain * 5e6}, {20e6, safeLinkShare * linkRate / firmSize}, {30e6, maxGain * 30e6}} {
 		c.observeLoad(step[0], testBaseDelay, backlogWithoutLoss)
@@ -137,12 +137,12 @@ func TestDrainRisesFastUpToTheFirmsPartOfTheLink(t *testing.T) {
 	}
 }
 
-func TestSurgeEndsAfterTwoCalmTurns(t *testing.T) {
-	c := newCalmCapacity()
+func TestExcessLoadEndsAfterTwoBaselineTurns(t *testing.T) {
+	c := newBaselineCapacity()
 	for turnCount := 1; turnCount <= 2; turnCount++ {
-		c.observeLoad(10*testCalmLoad, testBaseDelay, congestion{deliveryRatio: 1})
-		if c.recordTurn(); c.isSurging() != (turnCount < 2) {
-			t.Errorf("after %d turns, isSurging is %t", turnCount, c.isSurging())
+		c.observeLoad(10*testBaselineLoad, testBaseDelay, congestion{deliveryRatio: 1})
+		if c.recordTurn(); c.exceedsBaseline() != (turnCount < 2) {
+			t.Errorf("after %d turns, exceedsBaseline is %t", turnCount, c.exceedsBaseline())
 		}
 	}
 }
@@ -150,7 +150,7 @@ func TestSurgeEndsAfterTwoCalmTurns(t *testing.T) {
 func TestBaseDelayRisesDuringABacklogOnlyWhileTheCapacityIsUnused(t *testing.T) {
 	const delay = testBaseDelay + queueTarget*9/10
 	for load, expected := range map[float64]time.Duration{10e6: delay, 30e6: testBaseDelay} {
-		c := newCalmCapacity()
+		c := newBaselineCapacity()
 		c.bytesPerSecond, c.hasBacklog = 30e6, true
 		for range recentBlockCount {
 			c.observeLoad(load, delay, backlogWithoutLoss)

@@ -23,7 +23,7 @@ const (
 
 	// Another validator's broadcast shows at most the loss that faulty relays can cause, because its sender can feign any.
 	minDeliveryRatio, minForeignDeliveryRatio = 0.4, 2.0 / 3
-	// During a backlog, parity assumes that at least minBacklogDelivery of the calm delivery ratio arrives.
+	// During a backlog, parity assumes that at least minBacklogDelivery of the baseline delivery ratio arrives.
 	minBacklogDelivery = 0.85
 )
 

@@ -152,7 +152,7 @@ func (c *Core) maintainParts() {
 	conditions := &c.reception.conditions
 	if c.isHalted() {
 		// The latest loss may be that of a partition, and would slow the drain after it.
-		conditions.deliveryRatio, conditions.ownDeliveryRatio = c.capacity.getCalmDeliveryRatio(), c.capacity.getCalmDeliveryRatio()
+		conditions.deliveryRatio, conditions.ownDeliveryRatio = c.capacity.getBaselineDeliveryRatio(), c.capacity.getBaselineDeliveryRatio()
 	}
 	c.capacity.updateRate(congestion{
 		hasBacklog: c.shares.hasAnyBacklog(), validationWait: c.estimateQuorumWait(),

@@ -32,10 +32,10 @@ func (c *Core) handleValidatedBatch(event BatchValidated) {
 		}
 	default:
 		// A batch that waited at its sender or for a worker is probably late at other validators too. So
-		// is one whose sender causes a surge, before any queue shows.
+		// is one whose sender causes a load above the baseline, before any queue shows.
 		listableTime := c.now
 		hasWaited := a.report.HasBacklog || c.now-event.Job.item.EnqueueTime > queueTarget
-		if hasWaited || c.shares.exceedsShare(a.sender, c.capacity.getLoad()) && c.capacity.isSurging() {
+		if hasWaited || c.shares.exceedsShare(a.sender, c.capacity.getLoad()) && c.capacity.exceedsBaseline() {
 			listableTime = never
 		}
 		c.reception.finishAssembly(a, stateComplete)

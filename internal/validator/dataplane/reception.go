@@ -148,7 +148,7 @@ func (r *reception) computeMaxRelayShare() float64 {
 // make this validator the distributor of all shards, and so send the load once for each sibling.
 func (r *reception) admitPass(relay *peer, byteCount int) bool {
 	distributorCount := max(len(r.sites.router.ListOwnDistributors()), 1)
-	bytesPerSecond := receiverTolerance * r.computeMaxRelayShare() * max(r.capacity.getRate(), minSurgeLoad) / float64(distributorCount)
+	bytesPerSecond := receiverTolerance * r.computeMaxRelayShare() * max(r.capacity.getRate(), minExcessLoad) / float64(distributorCount)
 	return r.takeTokens(r.passedBytes.obtain(relay.id), bytesPerSecond, max(bytesPerSecond, minBatchBytes), byteCount)
 }
 
@@ -278,7 +278,7 @@ func (r *reception) isOverrunning(sender *peer) bool {
 	if float64(stalled.byteCount) <= 2*maxBatchBytes+rate*r.capacity.getTargetDelay().Seconds() || rate < stalled.peakRate/2 {
 		return false
 	}
-	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minSurgeLoad)) && !r.chain.isBatcher(sender.id)
+	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minExcessLoad)) && !r.chain.isBatcher(sender.id)
 }
 
 // hasStalledBroadcast reports that a broadcast of sender has lacked shards for the target delay.

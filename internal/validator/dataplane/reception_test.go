@@ -67,8 +67,8 @@ func TestRepairServesEachFirmItsWeightOfTheCapacity(t *testing.T) {
 		shards, _ := takeMessages[*ShardMessage](c.environment)
 		return float64(len(shards) * c.reception.byID[request.ID].ComputeShardBytes())
 	}
-	requireNear(t, "the bytes for one firm", requestShards(4)+requestShards(5), minSurgeLoad/4)
-	requireNear(t, "the bytes for another firm", requestShards(6), minSurgeLoad/4)
+	requireNear(t, "the bytes for one firm", requestShards(4)+requestShards(5), minExcessLoad/4)
+	requireNear(t, "the bytes for another firm", requestShards(6), minExcessLoad/4)
 }
 
 func TestRepeatedRepairRequestGoesToThePeerThatAnswered(t *testing.T) {

@@ -168,7 +168,7 @@ func (c *Core) computeParity(hasOwnBacklog bool) Parity {
 	hasBacklog := hasOwnBacklog || c.shares.hasAnyBacklog()
 	parity := c.reception.conditions.computeParity(hasBacklog || c.contention.IsContended())
 	if hasBacklog {
-		parity.DeliveryRatio = max(parity.DeliveryRatio, minBacklogDelivery*c.capacity.getCalmDeliveryRatio())
+		parity.DeliveryRatio = max(parity.DeliveryRatio, minBacklogDelivery*c.capacity.getBaselineDeliveryRatio())
 	}
 	return parity
 }
@@ -196,7 +196,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 		// The proposal's own hop covers the rest of the batch's two.
 		listableTime, prefix := c.now+c.reception.conditions.spread/2, GetHashPrefix(event.Batch.Hash)
 		// This validator holds its own batch even if no shard of it passes a full link.
-		if job.hasBacklog || c.capacity.isSurging() || c.window.computeQuorumDelay() > c.capacity.getTargetDelay() {
+		if job.hasBacklog || c.capacity.exceedsBaseline() || c.window.computeQuorumDelay() > c.capacity.getTargetDelay() {
 			listableTime = never
 		}
 		c.window.refundFlight(job.flight, 1-float64(event.Batch.ByteCount)/float64(job.byteCount))

@@ -49,17 +49,17 @@ func TestOmittedBatchReturnsItsSubmissionsUnlessTheirFirmSentIt(t *testing.T) {
 	}
 }
 
-func TestOwnBatchIsListedOnTrustOnlyWithoutASurge(t *testing.T) {
-	for _, isSurging := range []bool{false, true} {
+func TestOwnBatchIsListedOnTrustOnlyWithinTheBaseline(t *testing.T) {
+	for _, exceedsBaseline := range []bool{false, true} {
 		c := newTestCore(8, 2)
-		if isSurging {
-			c.capacity.recordShard(2 * minSurgeLoad)
+		if exceedsBaseline {
+			c.capacity.recordShard(2 * minExcessLoad)
 		}
 		job := &BuildBatch{byteCount: 1}
 		job.flight, _ = c.window.openFlight(job, minBatchCharge)
 		c.handleBuiltBatch(BatchBuilt{Job: job, Batch: &Batch{ByteCount: 1}, Codeword: newOwnTestCodeword()})
-		if manifest := c.SelectBatches(c.now + time.Second); (len(manifest) == 0) != isSurging {
-			t.Errorf("with isSurging %t, the manifest has %d batches", isSurging, len(manifest))
+		if manifest := c.SelectBatches(c.now + time.Second); (len(manifest) == 0) != exceedsBaseline {
+			t.Errorf("with exceedsBaseline %t, the manifest has %d batches", exceedsBaseline, len(manifest))
 		}
 	}
 }
@@ -125,8 +125,8 @@ func TestForwardsOfAFaultyValidatorAreBoundedDuringAHalt(t *testing.T) {
 func TestParityOfABacklogCoversOnlyAPartOfTheLoss(t *testing.T) {
 	c := newTestCore(8, 2)
 	c.reception.conditions.deliveryRatio = 0.6
-	if calm, backlog := c.computeParity(false), c.computeParity(true); calm.DeliveryRatio != 0.6 || backlog.DeliveryRatio != minBacklogDelivery {
-		t.Errorf("parity assumes %v without a backlog and %v with one, expected 0.6 and %v", calm.DeliveryRatio, backlog.DeliveryRatio, minBacklogDelivery)
+	if baseline, backlog := c.computeParity(false), c.computeParity(true); baseline.DeliveryRatio != 0.6 || backlog.DeliveryRatio != minBacklogDelivery {
+		t.Errorf("parity assumes %v without a backlog and %v with one, expected 0.6 and %v", baseline.DeliveryRatio, backlog.DeliveryRatio, minBacklogDelivery)
 	}
 }
 

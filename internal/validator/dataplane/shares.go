@@ -92,7 +92,7 @@ func (s *shares) recordBroadcast(sender *peer, byteCount int, report Report) {
 }
 
 // removeIdleSenders also decides whether the others' backlogs are the network's. One slow gateway would otherwise stop every
-// validator's measurement of the calm load and the base delay, and delay every repair.
+// validator's measurement of the baseline load and the base delay, and delay every repair.
 func (s *shares) removeIdleSenders() {
 	var totalRate, backlogRate float64
 	s.senders = slices.DeleteFunc(s.senders, func(u *usage) bool {

@@ -67,7 +67,7 @@ func TestSilenceStopsTheWindowAndLostBatchesAreSentAgain(t *testing.T) {
 	if !slices.Equal(delivered, []uint64{1}) || !slices.Equal(lost, []*BuildBatch{lostJob}) || w.getSendTime() > w.now {
 		t.Errorf("the answers delivered %v and lost %d batches, expected one each and an open window", delivered, len(lost))
 	}
-	requireNear(t, "the capacity after a partition", w.capacity.getRate(), minSurgeLoad)
+	requireNear(t, "the capacity after a partition", w.capacity.getRate(), minExcessLoad)
 }
 
 func TestUnheardValidatorKnowsItWithinTwoRoundsAtAnySize(t *testing.T) {
