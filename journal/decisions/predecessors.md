@@ -57,6 +57,7 @@ A block of 100,000 plain transfers on one core (`BenchmarkPruning`, six alternat
 A chain is signed whole before it is submitted, and each return needs a proof. With 8 workers and a round trip of 40 ms, 5,000 proofs took 25 s of the request's 30 s wait, also in the retry of a settled message, which then looked up each conflict.
 So every attempt left about half of the returns PDNG. The proofs now use all 32 permits, and a bulk lookup first finishes the payments that have a position.
 `NewChain` keeps its own lookup, because an ID may get a position while the proofs are read.
+The first lookup has a timeout of 5 s. With 15 s each, two lookups without an answer took the whole wait, and all of 300 new payments were `pending`.
 
 Seconds for 5,000 payments at 40 ms, one run each:
 

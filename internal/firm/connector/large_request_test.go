@@ -106,3 +106,20 @@ func TestRetryWithPaidAndChangedPaymentsKeepsTheOrderOfTheNewOnes(t *testing.T) 
 		payer.requireBatchOutcomes(strings.Replace(expected, "settled", "refused id_conflict", 1), payments...)
 	})
 }
+
+// A lookup has no answer if one of its IDs is in an archive that is unreachable.
+func TestLargeRequestCompletesWithinItsWaitWhileLookupsTimeOut(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const count = 300
+		payer := f.newInterceptedConnector(0, func(request *http.Request) error {
+			if strings.HasSuffix(request.URL.Path, "/lookup") {
+				<-request.Context().Done()
+			}
+			return request.Context().Err()
+		})
+		body := payer.sendRequest("/v1/payment-batches", buildBatch(count, "1")).Body.String()
+		if settledCount := strings.Count(body, `"status":"settled"`); settledCount != count {
+			f.Errorf("%d payments are settled, expected %d", settledCount, count)
+		}
+	})
+}

@@ -19,6 +19,8 @@ const (
 	// maxKindFieldBytes bounds the fields that a transfer has besides those of a plain one.
 	maxKindFieldBytes  = 64
 	balanceReadTimeout = time.Second
+	// decidedLookupTimeout is short because that lookup only saves work, and ordering.NewChain may wait for the same IDs again.
+	decidedLookupTimeout = lookup.ReadTimeout / 3
 )
 
 var transferOverheadBytes = len(codec.Encode(new(protocol.Transfer)))
@@ -101,7 +103,7 @@ func (p *payer) finishDecidedPayments(admitted *admission, sequence []*payment) 
 			ids, indexes[next.transfer.ID] = append(ids, next.transfer.ID), index
 		}
 	}
-	ctx, cancel := context.WithTimeout(p.lifetime, lookup.ReadTimeout)
+	ctx, cancel := context.WithTimeout(p.lifetime, decidedLookupTimeout)
 	defer cancel()
 	undecided, chunks := slices.Clone(sequence), slices.Collect(slices.Chunk(ids, client.MaxLookupIDs))
 	_ = lookup.ForEachIndex(len(chunks), func(chunkIndex int) error {
