@@ -44,3 +44,13 @@ The worst firm's added p99 on other seeds, from 101, with 18 validators, 30% of 
 | Withholding | 20 | 0.59 s; 1.70 s; 0 | 0.59 s; 1.70 s; 0 |
 
 **Open.** Private delivery and selective shards exceed the limit on some seeds at that jitter, with and without the change. Seed 120 of private batches ends with a p99 of about 6 s, against a usual 4.5 s, with and without it, and passed at 1e819df6.
+
+**Honest senders lose offers too.** With selective shards from validators 14 to 17 of 18, 100 ms of jitter and 2% loss, some honest validator penalized an honest sender in 37 of 43 runs.
+The table has the p99 of firm 0, which is honest, during the 20 s of the attack. The usual one is 3.0 s. The forced rows used a temporary patch, and the slow runs are too few to prove a difference.
+
+| Penalties | Seeds | With offers: mean; worst; runs over 5 s | Without |
+| --- | --- | --- | --- |
+| As they occur | 43 | 4.07 s; 4.88 s; 0 | 4.12 s; 6.91 s; 1 (seed 212, which lost a period) |
+| All of firm 0's validators, forced at every other validator | 16 | 4.31 s; 4.62 s; 0 | 4.64 s; 6.85 s; 3 |
+
+With forced penalties, withholding and false denials showed no difference on four seeds each.
