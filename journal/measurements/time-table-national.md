@@ -151,3 +151,30 @@ One run each, on hosts with 6% steal time at the median and 24 to 28% at the 90t
 8. **Do the fixes for heavy loss, repairs and the pacer bring `halt-2000` and `instant-jitter-2000` to their targets?** None of them has run under jitter at this size, where 64 validators stayed behind.
 
 Three runs on 250 hosts and a collector. `halt-2000` has its whole length.
+
+## Commit 0db82bcd
+
+One run each, with the Go client. **These hosts were the worst so far,** so the runs do not show what the changes since 758da0b9 and 448ca20b gained or cost.
+No run showed a fork, a changed position or a wrong balance. In `national-2000`, the checker's replay of balances ended at block 167, which had transfers without an answer.
+
+| | `national-2000`, 30 s | `halt-2000`, before the fault | `instant-jitter-2000`, 20 s |
+| --- | --- | --- | --- |
+| Steal time: median host; 90th percentile | 8; 29% | **20; 44%** | **16; 45%** |
+| Certified during the load; unresolved 14 s after it | **13,500/s; 95,912** | 4,000/s; 0 | 4,000/s; 0 |
+| **p99,** and its limit, in s | No outcome; 0.76 | **7.1;** 3.65 | **3.91;** 1.96 |
+| Typical, in ms: in all; to the proposal; to the certificate; to the answer | 9,493; 7,782; 1,523; 185 | 3,530; 1,990; 1,375; 164 | 2,049; 965; 962; 120 |
+| The slowest 1%, likewise | 41,475; 37,610; 1,079; 2,780 | 9,566; 4,937; 1,982; 2,639 | 4,126; 2,784; 969; 365 |
+| Applied at half of the validators; 90%; the last, in ms | 1,974; 5,171; 44,210 | 1,510; 2,102; 90,178 | 1,045; 1,184; 2,885 |
+| The median validator, in %: user space; kernel; without a core | 36; 14; 92 | 16; 8; 25 | 19; 6; 22 |
+| Mean interval, in ms | 1,398 | 1,974 | 516 |
+| Validators behind at the end | 87 | 77 | 0 |
+
+After the partition of `halt-2000`, the first block took 1.5 s, the longest gap was 5.0 s, and **the drain took 66 s, against 36 s at 448ca20b.** It carried 4,600/s, and a typical round took 3.3 s, mostly in waits for batches.
+
+**What stands in the way**
+
+- **20,000/s needs about 0.5 of a core for each validator, and these hosts have little more.** With 6% steal time the ledger carried the load, and with 8% it did not. Among 192 validators the same hosts are half idle, and the p99 is 1.4 to 3.6 s.
+- **An overloaded ledger carries less than its limit.** Rounds of 1.4 s then have large blocks, and a tenth of the validators wait for batches most of the time. Without most copies (836,000 accepted of 901,000 offered), it still fell to 13,500/s, so the copies were not the main cause, as I had guessed.
+- **Proposals list batches that slow validators lack,** in the drain as well as in the overload. The wait for batches is the largest share in both.
+
+Left to try: list only what a quorum has validated once rounds are late; bound a block at a multiple of the recent ones; send the manifest before the proposer has executed it; and a counter for direct copies into a site.
