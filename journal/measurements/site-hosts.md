@@ -37,3 +37,8 @@ One run each, in the order of the rows after the first, which was third. All val
 | 31f25077 with a timer slack of 2 ms instead of 0.5 | 0.90 s | 19,600/s; 0.68 s; 1.4 s; 251 ms | 24.8 µs; 10.8% |
 
 A completed rate of 19,600/s is the whole load, less what was in flight at the end. The tail is in the seconds after the step, and at gateways on hosts with 30 to 50% steal time.
+
+## The third question
+
+3. **Did the changes from 758da0b9 to 0db82bcd make an overload worse?** The later commit collapsed at full size, on worse hosts, and it lowers the capacity less under congestion.
+   Three alternating runs of each on the same 24 hosts, at 30,000/s for 20 s.

@@ -173,8 +173,8 @@ After the partition of `halt-2000`, the first block took 1.5 s, the longest gap 
 
 **What stands in the way**
 
-- **20,000/s needs about 0.5 of a core for each validator, and these hosts have little more.** With 6% steal time the ledger carried the load, and with 8% it did not. Among 192 validators the same hosts are half idle, and the p99 is 1.4 to 3.6 s.
-- **An overloaded ledger carries less than its limit.** Rounds of 1.4 s then have large blocks, and a tenth of the validators wait for batches most of the time. Without most copies (836,000 accepted of 901,000 offered), it still fell to 13,500/s, so the copies were not the main cause, as I had guessed.
+- **20,000/s needs about 0.5 of a core for each validator, and these hosts have little more.** One of the five runs since 9ac67fbb carried the load. Among 192 validators the same hosts are half idle, and the p99 is 1.4 to 3.6 s.
+- **An overloaded ledger carries less than its limit.** Rounds of 1.4 s then have large blocks, and a tenth of the validators wait for batches most of the time. Without most copies (836,000 accepted for about 805,000 certified), it still fell to 13,500/s, so the copies were not the main cause, as I had guessed.
 - **Proposals list batches that slow validators lack,** in the drain as well as in the overload. The wait for batches is the largest share in both.
 
 Left to try: list only what a quorum has validated once rounds are late; bound a block at a multiple of the recent ones; send the manifest before the proposer has executed it; and a counter for direct copies into a site.
