@@ -43,7 +43,6 @@ Each file records one problem, the options that were tried with their numbers, a
 | [An unpredictable fallback seed](decisions/fallback-seed.md) | Current |
 | [Sending to 1,000 and 2,000 peers](decisions/fan-out.md) | Current |
 | [One route from the queue](decisions/few-senders.md) | Current |
-| [The forward deadline under a high load](decisions/requeues-under-load.md) | Current |
 | [A fleet from one inventory](decisions/fleet.md) | Current |
 | [A validator behind an overloaded link](decisions/heavy-loss.md) | Current |
 | [Hedges on a ledger that is slow at every validator](decisions/hedges-on-a-slow-ledger.md) | Current |
@@ -90,6 +89,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Recalls](decisions/recalls.md) | Current |
 | [Relay avoidance on full links](decisions/relay-avoidance.md) | Current |
 | [What limits the data plane on 2,000 validators](decisions/repairs-in-a-backlog.md) | Current |
+| [The forward deadline stays as it is under a high load](decisions/requeues-under-load.md) | Current |
 | [Reservations](decisions/reservations.md) | Current |
 | [The time until a returning validator is useful](decisions/return-time.md) | Current |
 | [The cost and length of a short round](decisions/round-cost.md) | Current |

@@ -27,3 +27,16 @@ In the run of 44.5 s the machine itself waited for cores. The causes of the firs
 | 697d3366 without 3de8001d | 2.1 to 3.05, and 14 of them from 2.75 | 16 |
 
 So that commit caused it, and a later one keeps it. The suspects are the pings among the filler (aede775c), the rule that only a recurring queue lowers the rate below 11.5 MB/s, and the bound on pings.
+
+## At 0db82bcd
+
+One run each, beside little other work.
+
+| Scenario | Earlier | Now |
+| --- | --- | --- |
+| `recovery-24`: drain; gap | 10.0 s; 2.8 s in 78705e4 | **16.2 s; 5.0 s** |
+| `shared-uplinks-96`: drain | 50 to 65 s in 78705e4; 21.0 and 19.5 s with the first data plane rules; 26.3 s before 7fb4b5b9, on a busy host | **30.1 s,** so its target of 24 s is no longer met. I have not bisected it |
+| The same with `queue_ms` 5 | 59 s | 51.1 s, where the simulator gives about 30 |
+| `capacity-4` with default block limits | p99 2.5 s in 78705e4 | **39 s:** a default block now holds 81,920 transfers, which bounds memory at 4 GiB. With raised limits, 3.2 s |
+
+The script `review-row-requests-exhaust-memory` needs blocks of 87,381 transfers, and no longer reaches its trigger. It passes when it accepts blocks of 81,920.
