@@ -42,3 +42,11 @@ A completed rate of 19,600/s is the whole load, less what was in flight at the e
 
 3. **Did the changes from 758da0b9 to 0db82bcd make an overload worse?** The later commit collapsed at full size, on worse hosts, and it lowers the capacity less under congestion.
    Three alternating runs of each on the same 24 hosts, at 30,000/s for 20 s.
+
+| Commit | Certified during the load, a second | p99, in s | Mean interval, in ms |
+| --- | --- | --- | --- |
+| 758da0b9 | 24,400; 26,000; 24,100 | 17.3; 16.6; 19.1 | 350; 476; 754 |
+| 0db82bcd | 25,100; 25,400; 24,000 | 14.0; 18.0; 13.5 | 1,033; 566; 619 |
+
+The rates do not differ, and every transfer was resolved. The later commit's rounds were longer in two of three pairs. These hosts had 3 to 5% steal time, and their limit among 192 validators is about 25,000/s.
+So nothing here blames those changes for the collapse at full size, but work that grows with the validator count is not covered.
