@@ -40,6 +40,8 @@ type attempt struct {
 	isRetry bool
 	// awaitedCount counts the items that list this attempt.
 	awaitedCount int
+	// heldItems return to the queue with releaseWindow.
+	heldItems []*item
 
 	sendTime time.Time
 	// progressTime is that of the latest certified outcome in this request, or in an earlier one that has ended.
@@ -128,7 +130,12 @@ func (a *attempt) releaseWindow() {
 	if !a.hasFailed && !a.sendTime.Before(v.resumeTime) {
 		v.recordAcceptance(a.byteCount)
 	}
-	if wasFull {
+	for _, held := range a.heldItems {
+		if !held.isDone() {
+			a.dispatcher.enqueueItem(held)
+		}
+	}
+	if wasFull || len(a.heldItems) > 0 {
 		sendSignal(a.dispatcher.wake)
 	}
 }

@@ -56,7 +56,7 @@ type dispatcher struct {
 	candidates                []*validator
 }
 
-// item is one transaction of a submission. Unless it is done, it is either unsent, deferred or in attempts.
+// item is one transaction of a submission. Unless it is done, it is either unsent, held, deferred or in attempts.
 type item struct {
 	submission *submission
 	index      int
@@ -200,9 +200,14 @@ func (d *dispatcher) sendQueuedItems(now time.Time) time.Time {
 func (d *dispatcher) takeTurn(request *attempt) bool {
 	front := d.queue.Front()
 	s := front.Value.(*submission)
-	for range turnLength {
+	for count := 0; count < turnLength || s.hasSuccessors; count++ {
 		next := s.unsent[0]
 		if !next.isDone() && !request.tryAddItem(next) {
+			if s.hasSuccessors && request.items[len(request.items)-1].submission == s {
+				d.holdUnsentItems(request, front)
+			} else if count > 0 {
+				d.queue.MoveToBack(front)
+			}
 			return false
 		}
 		d.queuedBytes -= len(next.getEncoded())
@@ -213,6 +218,16 @@ func (d *dispatcher) takeTurn(request *attempt) bool {
 	}
 	d.queue.MoveToBack(front)
 	return true
+}
+
+// holdUnsentItems takes the submission of element out of the queue until request is acknowledged or ends. Concurrent requests
+// reach a validator's batches in any order, and a block skips a successor that precedes its predecessor.
+func (d *dispatcher) holdUnsentItems(request *attempt, element *list.Element) {
+	s := d.queue.Remove(element).(*submission)
+	request.heldItems, s.unsent = s.unsent, nil
+	for _, held := range request.heldItems {
+		d.queuedBytes -= len(held.getEncoded())
+	}
 }
 
 // refuseQueuedItems ends the calls of a client whose own validators all fail by configuration, as with

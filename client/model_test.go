@@ -73,6 +73,8 @@ type modelValidator struct {
 	blockLimit                 int // its transfers in a block, if above 0
 	// receivedCount counts the transfers in its requests.
 	receivedCount int
+	// isOverQuota, unless nil, selects transactions that it refuses while it accepts others.
+	isOverQuota func(encoded []byte) bool
 }
 
 type queuedTransfer struct {
@@ -207,7 +209,7 @@ func (m *model) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		m.receivedCount += len(transfers)
 		v.receivedCount += len(transfers)
-		isFull := v.capacity > 0 && len(v.queue) >= v.capacity
+		isFull := v.capacity > 0 && len(v.queue) >= v.capacity || v.isOverQuota != nil && v.isOverQuota(encoded)
 		for index, transfer := range transfers {
 			outcome := client.Outcome{TransactionIndex: transactionIndex, TransferIndex: index, ID: transfer.ID}
 			if isFull {

@@ -160,6 +160,8 @@ type submission struct {
 	isBundle, isWithdrawn bool
 	// hasOnlyNewIDs is set for a bundle none of whose IDs a validator may hold, so that each refusal is definite.
 	hasOnlyNewIDs bool
+	// hasSuccessors is set if a transaction has a predecessor. Each request then follows the acknowledgment of the previous one.
+	hasSuccessors bool
 	// lastCause is the latest reason why a transfer is still unresolved.
 	lastCause error
 }
@@ -173,6 +175,7 @@ func (c *Client) newSubmission(transactions []*protocol.Transaction, earlierAtte
 		if transaction.Operation != nil {
 			s.dispatcher = c.operations
 		}
+		s.hasSuccessors = s.hasSuccessors || transaction.Predecessor != nil
 		s.items[transactionIndex] = item{submission: s, index: transactionIndex, pendingCount: transaction.EntryCount()}
 		for index := range transaction.EntryCount() {
 			key := transaction.EntryKey(index)

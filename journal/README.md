@@ -18,6 +18,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Allocating beacon shares to firms](decisions/beacon-share-allocation.md) | Current |
 | [From 83,000 to 250,000 transfers a second](decisions/capacity.md) | Current |
 | [Downloading missed blocks](decisions/catch-up.md) | Current |
+| [A lagging validator that does not gain](decisions/catch-up-rate.md) | Current |
 | [Sharing the sending rate between channels](decisions/channel-priority.md) | Current |
 | [Cheap retries](decisions/cheap-retries.md) | Current |
 | [Certified checkpoints](decisions/checkpoints.md) | Current |
@@ -39,6 +40,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Congestion control in the data plane](decisions/data-plane-congestion.md) | **Superseded** by [data-plane-window](decisions/data-plane-window.md) |
 | [Simulating the data plane](decisions/data-plane-simulation.md) | **Superseded** by [joint-simulator](decisions/joint-simulator.md) |
 | [The data plane's window](decisions/data-plane-window.md) | **Superseded** by [shared-window](decisions/shared-window.md) |
+| [The drain among 2,000 validators](decisions/drain-at-full-size.md) | Current |
 | [Erasure parity against pull repair](decisions/erasure-parity.md) | Current |
 | [An unpredictable fallback seed](decisions/fallback-seed.md) | Current |
 | [Sending to 1,000 and 2,000 peers](decisions/fan-out.md) | Current |
@@ -61,6 +63,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Votes get the links while a block is overdue](decisions/late-rounds.md) | Current |
 | [The slowest transfers beside hosts that lose CPU time](decisions/latency-tail.md) | **Partly superseded** by [hedges-on-a-slow-ledger](decisions/hedges-on-a-slow-ledger.md) |
 | [The CPU time after a batch is decoded](decisions/ledger-cpu.md) | Current |
+| [The CPU time of a batch among 2,000 validators](decisions/batch-cpu.md) | Current |
 | [Layout of the store](decisions/ledger-storage.md) | **Partly superseded** by [state-table](decisions/state-table.md), [state-beyond-the-cache](decisions/state-beyond-the-cache.md) |
 | [The ledger's cost at 200,000 transfers a block](decisions/ledger-throughput.md) | Current |
 | [Ledger time under wrong clocks](decisions/ledger-time.md) | **Partly superseded** by [confirmed-clock](decisions/confirmed-clock.md) |
@@ -71,6 +74,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [1,000 validators on one host](decisions/one-host-efficiency.md) | Current |
 | [One rate, from a validator's own reception](decisions/one-rate.md) | **Partly superseded** by [proven-rate](decisions/proven-rate.md), [path-loss](decisions/path-loss.md) |
 | [Outside verification speed](decisions/outside-verification.md) | Current |
+| [What an overloaded ledger waits for](decisions/overload-and-listing.md) | Current |
 | [The sending rate and the cost of a packet](decisions/pacing.md) | Current |
 | [The CPU time of packets at 20,000 transfers/s](decisions/packet-cost.md) | Current |
 | [Loss of the path, or of a full link](decisions/path-loss.md) | Current |
@@ -101,6 +105,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [One rate, one window and one deadline](decisions/shared-window.md) | **Partly superseded** by [one-rate](decisions/one-rate.md), [few-senders](decisions/few-senders.md), [listing](decisions/listing.md) |
 | [Shared links with short queues](decisions/short-queues.md) | Current |
 | [Sites](decisions/sites.md) | **Partly superseded** by [consensus-through-sites](decisions/consensus-through-sites.md), [shard-decoding](decisions/shard-decoding.md) |
+| [Forwards avoid a slow batcher](decisions/slow-batchers.md) | Current |
 | [Small receipts that retired keys cannot forge](decisions/small-receipts.md) | Current |
 | [Reading the peer socket](decisions/socket-polling.md) | Current |
 | [A validator that is short of CPU time](decisions/starved-validators.md) | Current |
@@ -123,6 +128,7 @@ Each file records one problem, the options that were tried with their numbers, a
 - [Bounds and fatal errors of the ledger and the node](measurements/bounds-ledger-node.md)
 - [Review of the tests that fixes changed](measurements/changed-tests.md)
 - [Code review](measurements/code-review.md)
+- [Comparison with 78705e4](measurements/comparison-with-78705e4.md)
 - [Costs of observers, HSM keys, the sending rate and the connector](measurements/component-costs.md)
 - [Showing that the consensus tests can fail](measurements/consensus-mutations.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
@@ -137,8 +143,10 @@ Each file records one problem, the options that were tried with their numbers, a
 - [The tests of the known faults](measurements/known-fault-tests.md)
 - [Review of tests that were loosened](measurements/loosened-tests.md)
 - [Operations drills](measurements/operations-drills.md)
+- [The manual of 0.5.0, followed as a new operator](measurements/operator-trial.md)
 - [A second attempt to get a wrong answer](measurements/payment-review.md)
 - [An independent check of the promises](measurements/promise-check.md)
+- [The promises of release 0.5, checked from outside](measurements/promises-0.5.md)
 - [What is slower than in 78705e4](measurements/regressions-from-78705e4.md)
 - [The runs behind the figures](measurements/release-runs.md)
 - [Runs at 1,000 and 2,000 validators](measurements/scale-runs.md)
@@ -147,6 +155,8 @@ Each file records one problem, the options that were tried with their numbers, a
 - [Where the time goes at commit 78705e4](measurements/time-table-78705e4.md)
 - [Where the time goes at 20,000 transfers/s](measurements/time-table-national.md)
 - [Where the time goes with the new data plane, sites and short rounds](measurements/time-table-sites-and-short-rounds.md)
+- [20,000 transfers/s for 20 minutes](measurements/twenty-minutes.md)
+- [The upgrade to 0.5.0, checked from outside](measurements/upgrade-check.md)
 - [Independent review of version 2](measurements/version-2-review.md)
 
 ## Bug notes

@@ -39,6 +39,7 @@ func (f *runFlags) register(command *cobra.Command) {
 		flags.IntSliceVar(&f.ProfiledValidators, "profile", nil, "write CPU, heap and goroutine profiles of these `validators`")
 		flags.StringSliceVar(&f.MetricPrefixes, "sample-metrics", nil, "write the metrics with these name `prefixes` to the log directory once a second")
 		flags.IntSliceVar(&f.SampledValidators, "sample-validators", nil, "the `validators` of --sample-metrics (default: the first of each host)")
+		flags.BoolVar(&f.PrioritizesGateways, "prioritize-gateways", false, "run all validators but the gateways with nice 5, for hosts that are near their CPU limit")
 		flags.IntVar(&f.MaxProcs, "max-procs", 0, "each validator's GOMAXPROCS, without core pinning (default: by the number of cores)")
 	}
 	if f.RunsLoad {

@@ -210,7 +210,7 @@ func newFleetCheckStopCommand() *cobra.Command {
 		Use:   "check-stop NAME...",
 		Short: "Say whether it is safe to stop the named nodes now",
 		Long: `Say whether it is safe to stop the named nodes together, now. It is safe if another healthy validator of
-the firm remains, each such validator still reaches --min-stake-percent of stake, each healthy observer
+the firm remains, --min-stake-percent of stake stays reachable from all of those, each healthy observer
 keeps a validator, and the last healthy observer keeps running. The answer is not a lock.
 
 Exit status: 0 if it is safe; 2 if not; 1 for invalid input.`,

@@ -78,3 +78,13 @@ The test's sum is 657 MiB of executions, 654 uncertified, 219 retained, 477 of c
 A network that needs more sets `block_limits` in its genesis state or by governance, as the capacity scenarios now do with `block_mib`. Their bound is then about 12 GiB at 216 MiB, by the same sum.
 
 **Tests.** `TestExecutionsAtTheBlockLimitFitTheDocumentedMemory`, which now runs at 2 s rounds, `TestBlockLimitsShrinkWithVersion5UntilGovernanceRaisesThem`, `TestRequireRejectsAManifestAboveTheEntryLimit` and `TestSendersShareTheEntryLimitOfABlock`.
+
+## The buffer of catch-up
+
+- **Symptom.** In a unit test, unverified manifests made the pipeline hold 2 GiB with a buffer of 32 MiB.
+- **Cause.** A faulty peer can list the same recently certified batches at each of 128 heights, and each is read from the disk again. A load counted for the mean download, as little as 4 KiB, and only downloads waited for room.
+- **Fix.** A load counts as the largest batch until it ends. A loaded batch counts for half of its length instead of a quarter, so the pipeline holds at most twice its buffer.
+  Over 10 seeds, the lag in `TestOutpacedSiteFetchesItsMissingBatchesFarAhead` is 8.2 s instead of 8.1 s. With the whole length it was 11.8 s on one seed, above that test's limit.
+- **Test.** `TestUnverifiedManifestsOfLargeLocalBatchesStayWithinTheBuffer`.
+- **Open.** The sum above has never included this buffer. By calculation it holds up to 192 MiB of encodings, about 410 MiB when parsed, and a faulty sibling can delegate as much again. The sum leaves 70 MiB.
+  A validator that downloads blocks should run fewer executions than the sum counts, but nothing measured that.

@@ -40,6 +40,17 @@ A connector keeps no state that another one needs. A reservation has two steps b
 - **One message a request** is a chain of round trips, so its rate is bounded by the caller's latency, and not by the connector. Pages have no such bound.
 - **What remains** is flat. The payee parses each message twice, for its delivery and to compare the answer's references, which is about an eighth of its time.
 
+At 1c6bb216, `Pages` ran at 2,000/s for 20 s on a shared host of 32 vCPUs, whose load average was 45 to 70:
+
+| Cores | Round interval | p50 | p99 |
+| --- | --- | --- | --- |
+| Any of the 32, one run | 250 ms | 0.49 s | 0.96 s |
+| The same | 2 s | 3.3 s | 4.4 s |
+| Four, two runs | 250 ms | 2.1 and 2.7 s | 3.6 and 4.4 s |
+| Four, one run | 2 s | 4.2 s | 6.0 s |
+
+Four such cores are too few: a run took about 110 s of CPU time with its start. A third run on them at 250 ms fell so far behind that a connector refused streams, and it failed.
+
 ## Idle polls
 
 Each caller of `/v1/incoming` held one of the firm's 64 streams at the validator, and 4 MiB of the budget. Now `sharedfeed` has one long poll, whose page serves every waiting caller, and a request is charged for a page once it has one.

@@ -52,6 +52,29 @@ It also fixed two bugs:
 
 A block of 100,000 plain transfers on one core (`BenchmarkPruning`, six alternating runs on a shared host) took 75 to 93 ms before and 76 to 91 ms after.
 
+## One request at a time
+
+At 250 ms the request still took up to nine rounds. A trace of its submissions showed why: the chain is 3.5 MB, and so four concurrent HTTP requests, which reached the validator's queue in any order.
+If the first came last, blocks skipped everything before it. Now the client sends each request of a call with successors once the previous one is acknowledged, or has ended.
+
+5,000 pacs.008 from an account that covers a fifth, with four validators in virtual time and 250 ms rounds. The requests are 10 s apart, at different phases of the round. Each kept its order, except in the last row.
+
+| Variant | Requests | Median | Slowest |
+| --- | --- | --- | --- |
+| Concurrent requests, `GOMAXPROCS` 4; 2; 1 | 20; 15; 20 | 1.06; 1.66; 0.92 s | 3.51; 2.33; 1.50 s |
+| **One at a time,** `GOMAXPROCS` 4; 1 | 20; 20 | 0.85; 0.86 s | 1.26; 1.26 s |
+| Concurrent, with 40 ms before each request to the validator | 20 | 1.63 s | 2.69 s |
+| **One at a time,** with those 40 ms | 20 | 1.14 s | 1.51 s |
+| One at a time, and a repetition after 1.5 rounds instead of a tenth | 15 | 0.97 s | 1.96 s |
+| One request for the whole chain | 15 | Refused: its body exceeds 4 MiB | |
+| No chain and no order | 15 | 1.00 s | 1.42 s |
+
+With processes on four shared cores, the funded pacs.008 of `BenchmarkRecalls` took 1.07, 1.28 and 2.04 s before, and 1.39, 1.04 and 1.27 s after, alternately. That difference is within the noise.
+The connector had one validator in every run. With several, the client spreads the requests among them, and their batches can still overtake each other.
+
+**The target of three rounds is missed at 250 ms:** the median is 3.4 rounds and the slowest 5, the same as without any order. An idle data plane starts at 5.5 MB/s of shards (`minExcessLoad`),
+which a link of 100 Mbit/s carries. So the bytes alone take over 0.6 s, and their last block follows. Three rounds need fewer bytes for a payment, or a higher initial rate.
+
 ## Large returns and retries
 
 A chain is signed whole before it is submitted, and each return needs a proof. With 8 workers and a round trip of 40 ms, 5,000 proofs took 25 s of the request's 30 s wait, also in the retry of a settled message, which then looked up each conflict.
@@ -69,4 +92,9 @@ Seconds for 5,000 payments at 40 ms, one run each:
 | Retry of pacs.008 | Virtual time | | 6.5 | 0.08 |
 | Retry of JSON | Virtual time | | 6.4 | 0.04 |
 
-About 31 s of each pacs.004 are two reads of each original, before the wait begins.
+About 31 s of each pacs.004 were two reads of each original, before the wait begins. A return now keeps the transfer that its search found, without the reference.
+In virtual time at 40 ms, one run each, that took the pacs.004 from 39.6 to 33.6 s, and its retry from 31.4 to 25.1 s. The remaining 25 s are the first read, by the 8 workers that bound a request's parsing.
+
+**Bulk lookups have 16 permits.** A request with chains on 100 accounts had started 100 at once, and a validator allows a firm 64 lookups and proofs together.
+They do not share the 32 permits of returns: a validator ignores `Prefer: recent` in a bulk lookup, so those that wait for an unreachable archive would stop every return.
+Sixteen such lookups still delay the other chains of that connector, until their timeouts.

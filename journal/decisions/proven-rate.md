@@ -48,3 +48,9 @@ One run of `national-2000` at 9ac67fbb carried 13,800/s. The simulator showed no
 - The pinned seed 10 failed once, after an ignored batcher proposed batches that only it held. A sender now lists none of its own on trust while a request for acknowledgments is late.
 - Real `recovery-24` drains in 14.3 s, against 10.0 s for 78705e4 (one run each, on a busy host). Senders wait 2 s for the first block, and the pacer stayed at 20 MB/s on a link of 31.
 - Real `capacity-4` has a p99 of 3.2 s, against 2.5 s for 78705e4, all from the four seconds after the step. The host's load averages were 50 and 26. `national-12` has 0.76, 0.81 in its burst, and 0.75 s. Each is one run.
+
+## Lost acknowledgments
+
+In the failing seeds of that test, one batch's acknowledgments were lost while later batches were answered in time. Its age counted as a queue, and took the proven rate to nothing.
+**A late batch that a later one has overtaken is now no sample,** except in a drain, where that cost about 1 s on shared links. The test then passed on 13 of 16 seeds instead of 10.
+Counting a batch itself in its sender's rate gained nothing more.

@@ -39,6 +39,16 @@ All 600 final balances equal the opening ones plus the payments that left the qu
 | 2638331 | 99.6% | 99.5% | 99.6% |
 | 6554935 | 97.4% | 98.5% | 97.4% |
 
+At 1c6bb216, the same through the connectors' `/v1/payment-batches`, with five new random seeds. All 600 balances were right again. **`normal` missed the target on one seed,** by 1.9 points, as its offline variant does on 2 of 30.
+
+| Seed | Offline | `normal` | `low` |
+| --- | --- | --- | --- |
+| 7781316 | 96.6% | 94.7% | 96.7% |
+| 3957846 | 99.6% | 99.5% | 99.6% |
+| 5041076 | 97.3% | 98.6% | 97.3% |
+| 6409895 | 99.0% | 99.7% | 99.0% |
+| 4945959 | 99.0% | 98.8% | 99.0% |
+
 ## Time and memory
 
 On three cores of a 32-vCPU AMD EPYC virtual machine whose load average was 25 to 65.
@@ -50,11 +60,13 @@ On three cores of a 32-vCPU AMD EPYC virtual machine whose load average was 25 t
 | Also 1,024 payments of 256 accounts | 5 to 15 ms | 19 ms |
 | Also cached pages without pointers, which take 18 MiB instead of up to 56 | 5 to 13 ms | 16 ms |
 | The final rules, in a later run | 5 to 16 ms | 26 ms with 20,000 accounts, and 15 ms otherwise |
+| At d767eda9, on one core | 4 to 11 ms | 21 ms with 20,000 accounts, and 15 ms otherwise |
 
 **Plain transfers miss the target of 5% in the ledger alone.** `BenchmarkReservations/plain` with `-queued-payments 100000`, on 63,000 accounts, beside a run without any: 5.8 to 7.1 µs against 5.0 to 6.2 µs in eight pairs, or about 0.9 µs more.
 The profiles' difference is the garbage collector (5 points), the larger checkpoint states (3.6), the wake balances (1.3), and cache misses everywhere. Reading wake balances only for credits took that part from 0.51 to 0.40 s of a run;
 the pages without pointers gained nothing measurable. The live heap is 90 to 130 MiB with the queues, and 70 to 115 MiB without.
 A whole validator at 8,000 transfers/s took 21.5 to 29.7 µs for a transfer without the queues, and 21.7 to 27.0 µs with them on 400 accounts, in four runs each. So 0.9 µs is about 4% of that, and below the noise.
+[reservations.md](reservations.md#measurements) has later figures and profiles.
 
 ## Wrong guesses
 

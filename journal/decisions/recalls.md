@@ -59,7 +59,7 @@ That route also read the feed twice for each invalid message that it skipped: 2,
 
 ## What is left
 
-- The lab's workload and the promise check send no message. The ledger's model test does, with floods, restarts, syncs and archives.
+- The lab's workload sends no message. The [promise check](../measurements/promises-0.5.md) does, and so does the ledger's model test, with floods, restarts, syncs and archives.
 - The TypeScript client does not compare a retry that it has encrypted again with the first attempt. Such a retry gets `id_conflict`.
 - Only the schemas of camt.056.001.09 and camt.029.001.10 were at hand. The versions before them are read with the same table of elements.
 - A flood of messages, like one of returns, interrupts a block's parallel execution. That was not measured.

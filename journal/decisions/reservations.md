@@ -50,6 +50,22 @@ A throwaway program drove a development network of four validators, with 250 ms 
 At c9ecb3b9, with `GOMAXPROCS=1` and 100 blocks, a plain payment took 4.2 to 4.3 µs (four runs), and a reserved and posted one 20.7 and 21.8 µs, which is **5 times** as much. Of that profile, the checkpoint's compaction is 12%,
 turning the changes into sorted rows 9%, and the flush 6%, so no local change reaches 2.5 times: it needs fewer rows for each reservation. With 100,000 queued payments, a plain one took 4.9 µs (two runs), or 15% more.
 
+At 1c6bb216, with `GOMAXPROCS=1` and `-benchtime 200x`, in rotation on four cores of a host with a load average of 35 to 50:
+
+| `BenchmarkReservations` | Runs | CPU time for a payment | Median against plain | Live heap |
+| --- | --- | --- | --- | --- |
+| `plain` | 6 | 4.8 to 5.6 µs | | 71 to 93 MiB |
+| `plain -queued-payments 100000` | 6 | 5.5 to 6.2 µs | 14% more | 88 to 99 MiB |
+| Also `-open-reservations 1000000` | 4 | 6.9 to 7.3 µs | **36% more** | 88 to 115 MiB |
+| `posted` | 4 | 24.6 to 26.6 µs | **5.0 times** | 183 MiB |
+
+So the ledger alone misses both targets, and no local change was found that reaches either.
+
+- **A reservation and its post** must lose half of their time. Of about 20 s in one profile, the checkpoint's compaction is 2.8 s, turning changes into sorted rows 2.3, the prefetch 2.0, the flush 1.4 and the change log 1.3.
+  Without all five, it would just meet the target. The largest single function of them, `Changes.getRow`, is 0.9 s, less than the spread between runs.
+- **Open pending transfers** are rewritten with each checkpoint state. In profiles of the timed loop alone, where plain transfers take 6.4 s, the queued payments add 0.6 s: 0.3 for that compaction and 0.16 for the wake balances.
+  With the reservations too, they add 2.9 s: 0.95 for the compaction, 0.3 for reading amounts of accounts, and the rest spread evenly. The target allows 0.3 s, so it needs states that reuse unchanged pages.
+
 ## Wrong guesses
 
 - **Keeping 32,768 entries of a block for releases** left too few for 2 s of 250,000 transfers/s, as an existing test showed. It is 16,384.

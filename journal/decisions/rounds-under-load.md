@@ -53,3 +53,13 @@ A proposer could send its manifest and timestamp before it executes, so that bot
 
 Both changes (commit 2ce137dc) are removed again. The lab's p99 was higher with them in all three pairs, and the joint simulator's test of dead siblings had a p99 of 4.9 s against its limit of 3.5 s.
 Only the model of loaded hosts showed a gain. The two serial executions of a round remain the next thing to try.
+
+## What the second execution costs
+
+In `national-12`, one run of 15 s on a host that was 90% busy, three validators took 8 to 10 ms for an execution, and 14 to 21 ms to obtain a proposal's batches. A certificate took 248 ms.
+In one run of `national-2000`, the median validator took 10 ms at 14,000/s, and 51 ms in the overload, whose rounds took 670 ms. So an earlier manifest would save 4 to 8% of a round. It was not built.
+
+## A round of about 3 s without a fault
+
+`BenchmarkHosts/instant-wan-2000 -validators 60 -hosts 60`, with stall shares of 0.3 and 0.4, had one such round in 18,000, of 2.8 s. Its first committee had over 60 seats, and gave two blocks a quorum.
+The prepare votes divided 52 to 46%, so the period ran until its timeout. That probably explains the round of 3.6 s in one run of `instant-failure-32`, whose votes split in 45% of a later run's rounds. Nothing was changed.

@@ -93,3 +93,22 @@ Among 2,000 validators a list may change every 4 s, and a withdrawal waits up to
 
 A validator received about 1.9 in those runs, so the excess of its site about halved. Repair requests rose from 830 to 1,090 to between 1,070 and 1,340. The latency followed the host's other load, and shows no gain.
 Uniform CPU saturation without pauses caused almost no direct copies, and no suspect in the simulator's national study.
+
+## Saturated sites
+
+In `national-2000`, a tenth of the hosts received 32 to 93 MB/s, against a median of 16. They were the ones that were already short of CPU time, and the relays sent a fifth more for them. There were two causes.
+
+**False verdicts of distance.** During the handshakes of the start, 23 of 240 sites had no ping within 20 ms. The copies then kept the round trips of one site above that for the whole run. A check now counts only while the validator's own timers are on time.
+
+**The comparison of distributors.** 192 validators on 24 hosts, with the list intervals of 2,000; two runs of each row. The first two rows had 24,000/s, and the others 22,000/s on other hosts.
+
+| Rule | Hosts above 30 MB/s; the median is 14 to 21 | Suspect lists of 24 validators |
+| --- | --- | --- |
+| As it was | 4, 2 | 64, 38 |
+| A shard counts for 700 ms instead of 100 | 2, 1 | 61, 30 |
+| As it was | 5, 1 | 73, 50 |
+| Only a distributor below a sixteenth of the mean fails | 3, 2 | 28, 38 |
+| No comparison | 0, 1 | 7, 2 |
+
+So no threshold helps, because only needed shards count, and a saturated distributor's are the last. **A validator now compares no distributors while it waits for the CPU.** It still finds dead and damaging siblings.
+The cost is that it then repairs what a sibling withholds, instead of naming it. The p99 of these runs was 5 to 13 s, and followed the hosts' steal time rather than the rule.

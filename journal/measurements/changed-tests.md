@@ -140,3 +140,25 @@ A test may be replaced only by one as strict. A model that wrote none of the cha
 | 82 calls of `SkipInShortMode` | A short tier | CI still runs the full one | Kept |
 
 The other changes rename, or follow a signature.
+
+## The last changes before 0.5.0
+
+A model that wrote none of the changes read each removed line of the tests from c4d35b18 on. The verdicts are model-labelled, and come from reading unless a mutation is named.
+
+| Test or promise | Change | Verdict |
+| --- | --- | --- |
+| The promise check's `freshness` (517c8f8d) | 4 round intervals and at least 4 s, instead of 4 s | **As strict as the promise.** api.md of 78705e4 and `getStallTime` have that rule. Each earlier run had 500 ms rounds or shorter, whose limit is still 4.25 s. No altered history tests the limit at longer rounds |
+| `TestDataOverloadNeitherStarvesFetchNorBuildsALongBacklog` (5aa0046f) | Data may wait 1 s instead of 0.5 s | **Weaker, by design:** it follows the [new limit](../decisions/drain-at-full-size.md), and now also bounds it from below. With the limit mutated, it fails at 0.5 and 1.5 s, and passes at 1.1 and 1.2 s |
+| `TestStopDecision` (2f6219d0) | Other wording, and more cases | Stricter |
+| `TestLocalBatchesAreNotFetched` (db6306f9) | It follows the new callback | As strict |
+| guarantees.md: the pace of a slow quorum; the interval under overload (517c8f8d) | Votes must take under a minute; the onset is excepted | Weaker, and needed: the product did not keep the earlier wording |
+| guarantees.md: an honest validator (517c8f8d) | It has no memory errors. Only `not_found` and `pending` had that condition | **Weaker than needed.** known-issues.md says that balances and outcomes are verified on each read, so only absences, rejection reasons and pages of history need it. The exception now names only those three |
+| data-plane.md: a sibling that withholds (54e8511d) | It is not identified during a shortage of CPU time | Weaker, by design. Receivers repair the shards |
+
+### `TestOperationIsAdmittedWhilePaymentsExhaustTheFirmsQuota`
+
+It failed 5 of 60 runs, because its flood had left before its last check. The model that reviewed the changes above also replaced that check, so no other has reviewed it.
+
+- **Cause.** The fixture lets each validator in turn obtain a block's batches, which can take 1.25 s for each. Every failure had two or three such waits after the proposal. At the proposal, 44 of the 50 MB still waited.
+- **The rate is right.** The sender sends 6 MB in the first 2 s, against 3.6 MB before this work and 4.4 MB without 72539b70. It then goes on rising, on unlimited links whose quorum delay is 150 ms.
+- **Now.** Over half of the flood must wait at the proposal, where the old check accepted one byte at a later time. It passed 96 of 96 runs, and failed 4 of 4 with the operations in their firm's flow of payments.

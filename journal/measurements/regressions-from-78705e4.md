@@ -40,3 +40,18 @@ One run each, beside little other work.
 | `capacity-4` with default block limits | p99 2.5 s in 78705e4 | **39 s:** a default block now holds 81,920 transfers, which bounds memory at 4 GiB. With raised limits, 3.2 s |
 
 The script `review-row-requests-exhaust-memory` needs blocks of 87,381 transfers, and no longer reaches its trigger. It passes when it accepts blocks of 81,920.
+
+## At 2bd19f2f
+
+One run each. The first two ran beside another lab on separate cores. That commit's client retried refused transfers first, which was then reverted.
+
+| Scenario | Result |
+| --- | --- |
+| `recovery-24`: drain; gap | **15.2 s;** 3.0 s. Senders wait for the first block, and then raise their rate |
+| `overload-links-8`: certified in the burst; p99 | 15,500/s; 34 s |
+| `shared-uplinks-96`: drain; gap | 23.0 s; 3.97 s. The 30 s above did not recur at its own commit on a quieter host |
+| The same with `queue_ms` 5 | 24.6 s; 2.3 s |
+| `instant-failure-32`: p99 during the kill | **1.80 s,** against 1.19 s an hour earlier. Earlier commits also had single runs of 1.9 to 2.0 s |
+| `thousand-one-host`: p99 of 45 s; of its whole length, after the revert | 4.3 s; 4.6 s |
+
+[comparison-with-78705e4.md](comparison-with-78705e4.md) has the scenarios with attackers and faulty gateways.

@@ -50,3 +50,49 @@ A completed rate of 19,600/s is the whole load, less what was in flight at the e
 
 The rates do not differ, and every transfer was resolved. The later commit's rounds were longer in two of three pairs. These hosts had 3 to 5% steal time, and their limit among 192 validators is about 25,000/s.
 So nothing here blames those changes for the collapse at full size, but work that grows with the validator count is not covered.
+
+## The fourth question
+
+4. **Which rule makes a saturated site suspect its own members, and so receive two to four copies, and does a longer limit or one worker end that?** One host has no tunnel, which makes the copies costly.
+   Alternating runs at 24,000/s on 24 hosts, with the list intervals of 2,000 validators.
+
+[sites.md](../decisions/sites.md#saturated-sites) has the results. One worker instead of two carried 17,300/s and 19,700/s, against 20,400/s and 18,700/s, and was not kept.
+
+## The fifth question
+
+5. **What do the last changes to sites, batches, drains, catch-up and huge pages gain on hosts with tunnels and costly new pages?** Alternating runs with 7cce1f5b on 24 hosts, of `national-2000`, `halt-2000` and `instant-jitter-2000` with 192 validators.
+
+| 192 validators | 7cce1f5b | 5aa0046f |
+| --- | --- | --- |
+| 21,000/s for 29 s: p50; p99, in s | 2.05, 1.09; 20.1, 5.0 | 0.89, 0.81; **1.69, 1.91** |
+| The same: cores; runs that left validators behind | 0.63, 0.63; both | 0.59, 0.58; neither |
+| The halt of 15 s: drain; gap, in s | 26.3, 16.1; 2.8, 2.8 | 15.0, 18.3; 4.0, 2.9 |
+| The same: cores | 0.22, 0.22 | 0.20, 0.20 |
+| Jitter: p99, in s | 2.02 | 2.14 |
+
+The later binary also sent each relay its shard twice under jitter. These runs show the changes only together.
+
+## The sixth question
+
+6. **Is the largest firm's wait that of its gateways, which share a saturated host with eight validators and the load generator?** At full size, one of them fell behind for good, and the other accepted a tenth of its firm's load.
+   Alternating runs of 200 validators on 24 hosts, with and without `--prioritize-gateways`.
+
+These hosts had 8 to 23% steal time at the median, and about 40% at the 90th percentile, so none carried the 22,500/s. Three of the six runs failed, because I had left too little time between them.
+
+| 204 validators, in the order of the runs | Certified each second | Unresolved, all of the largest firm | Validators behind |
+| --- | --- | --- | --- |
+| Equal weights | 16,700; 17,500 | 75,706; 18,982 | Some, in both |
+| `--prioritize-gateways` | 18,600 | 0, with a p99 of 15 s | None |
+
+One run proves little. The flag stays, because a real firm's gateway does not share its cores with eight other validators.
+
+## The seventh question
+
+7. **Does a refused transfer's return to the front of the client's queue shorten the largest firm's tail in an overload?** One host cannot overload validators while the clients keep their own cores. Alternating runs at 24,000/s on 24 hosts.
+
+| 192 validators at 24,000/s for 29 s | 200b74a5 | 2bd19f2f |
+| --- | --- | --- |
+| p50, in s | 2.5, 1.0, 1.6 | 1.8, 1.1, 1.1 |
+| p99, in s | 6.3, 2.2, 4.4 | 8.0, 2.6, 3.4 |
+
+Every run carried the load, with no violation, so none was the lasting overload of the question. The runs of one commit differ by more than the commits do. Steal time was 4 to 8% on the median host.

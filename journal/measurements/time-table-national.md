@@ -178,3 +178,92 @@ After the partition of `halt-2000`, the first block took 1.5 s, the longest gap 
 - **Proposals list batches that slow validators lack,** in the drain as well as in the overload. The wait for batches is the largest share in both.
 
 Left to try: list only what a quorum has validated once rounds are late; bound a block at a multiple of the recent ones; send the manifest before the proposer has executed it; and a counter for direct copies into a site.
+
+## The question before the last changes
+
+9. **Why does a round take three times as long at 20,000/s, while the median validator uses half a core, as it does among 192?** No run has measured the hosts' tunnels, which carry each packet in user space.
+   Two hosts show what a packet costs there. Then `national-2000`, cut to 20 s, runs on 240 hosts with each host's round trip, loss and tunnel time, and with each validator's packets by type.
+
+## Commit 7cce1f5b, in steps
+
+One run, with 6 s at 8,000/s, 7 s at 14,000/s and 17 s at 20,000/s. Steal time was 9% on the median host, and 26% at the 90th percentile. It showed no fork, changed position or wrong balance, and every transfer was resolved.
+
+| | 8,000/s | 14,000/s | 20,000/s |
+| --- | --- | --- | --- |
+| Completed each second; p99; mean interval | 7,800; 0.97 s; 251 ms | 12,400; 2.3 s; 270 ms | 13,500; 14.6 s; 549 ms |
+| Typical, in ms: to the proposal; to the certificate; to the answer | 360; 278; 77 | 433; 432; 98 | 1,632; 1,240; 410 |
+| Applied at half of the validators; 90%; the last, in ms | 353; 446; 10,597 | 497; 742; 14,789 | 1,283; 3,004; 20,525 |
+| The median validator: cores; waiting for batches | 0.37; 0.1% | 0.46; 1.6% | 0.53; 13% |
+| A host's idle time: median; 10th percentile | 44; 16% | 32; 8% | 17; 6% |
+| The median host's tunnel: its single thread; round trip, and that of the slowest tenth of packets | 26%; 6 and 28 ms | 35%; 10 and 45 ms | 47%; 27 and 90 ms |
+| Bytes into a host, in MB/s: median; 90th percentile | 7; 8 | 12; 14 | 16; 32 |
+
+- **The tunnels are not the limit, as I had guessed. CPU time is.** A quorum needs the hosts up to about the 70th percentile, and the slowest quarter is saturated from about 17,000/s.
+- **A saturated site got two to four copies of each shard,** because its members suspected each other: [sites.md](../decisions/sites.md#saturated-sites).
+- **A page's first use takes 7 to 15 µs on these hosts, against 1 to 3 for a reused one** (a test program on 25 hosts). In the 12 s after a step to 22,000/s, one host's validators took about 70,000 new pages a second, which is a sixth of their CPU time.
+  So a backlog is dearer than the same work on time.
+
+## The question after the changes for saturated hosts
+
+10. **Do the gains among 192 validators hold among 2,000, and what is then left to tune?** There, 21,000/s had a p99 under 2 s, but the drain and the tail under jitter were always shorter than at full size.
+    `national-2000`, `instant-jitter-2000` and `halt-2000`, each shortened, on 250 hosts and a collector.
+
+## Commit f6deee00
+
+One run each, shortened, with the Go client. Steal time was about 4% on the median host, and 17 to 30% at the 90th percentile, so **these hosts were better than those of the two tables above.** No run showed a fork, a changed position or a wrong balance, and every transfer was resolved.
+In the second run, the nine validators of one host did not start, because I had left too little time after the first.
+
+| | `national-2000`, 30 s | `instant-jitter-2000`, 20 s | `halt-2000`, before the fault |
+| --- | --- | --- | --- |
+| Certified each second during the load | **16,600** | 4,000 | 4,000 |
+| **p99,** and its limit, in s | **28.9;** 0.76 | **2.50;** 1.96 | **5.8;** 3.65 |
+| Median, in ms: in all; to the proposal; to the certificate; to the answer | 6,100; 4,556; 993; 365 | 1,913; 890; 929; 83 | 3,405 in all |
+| The median validator's cores; mean interval, in ms | 0.54; 653 | 0.25; 505 | 0.21; 1,923 |
+| Bytes into a host, in MB/s: median; 90th percentile | 16; 18 | | 34; 35 |
+| Validators behind at the end | 11 | Only those nine | 11, after the fault |
+
+After the partition, the first block took 1.6 s, the longest gap was 4.0 s, and the drain 36.6 s.
+
+- **Saturated sites no longer get copies, and few validators stay behind.**
+- **The tail of `national-2000` is the largest firm's,** with a p99 of 31 s against 15 s for the next firm and under 9 s for all others. One of its gateways fell behind for good, and the other accepted a tenth of the firm's load for 24 s.
+- **Without sites, the tunnels limit the drain.** Their single thread is 66% busy before the fault, and 92 to 98% in the drain, at 45 to 55 MB/s and round trips of up to 1 s. A validator then gets 1.66 bytes of shards for each certified byte.
+
+## The last question
+
+11. **What are the release's figures, and do gateways with enough CPU time end that tail?** `national-2000` at its whole length with `--prioritize-gateways`, and the shortened `halt-2000` with the slower start of a drain.
+
+## Commit 200b74a5: the final table of 0.5.0
+
+One run each, with the Go client. Steal time was 3 to 4% on the median host, and 10 to 25% at the 90th percentile. Neither run showed a fork, a changed position or a wrong balance.
+`national-2000` stopped 14 s after its load, with a backlog. Its checker had then verified the chain to height 299, and clients had positions in block 300, which counts as a violation.
+
+| | `national-2000`, 60 s, with `--prioritize-gateways` | `halt-2000`, before the fault | Limit |
+| --- | --- | --- | --- |
+| Certified each second during the load; unresolved | **19,200; 2,355 of 1,201,033** | 4,000; 0 | |
+| **p50; p99,** in s | **3.5; 48.6** | 3.5; **5.7** | A p99 of 0.76; 3.65 |
+| The p99 of the largest firm; the next; all others | 55; 9.2; at most 6.6 | | |
+| Typical, in ms: to the proposal; to the certificate; to the answer | 1,947; 1,136; 488 | 1,990; 1,358; 128 | |
+| The slowest 1%, likewise | 50,512; 497; 318 | 4,425; 1,251; 206 | |
+| Applied at half of the validators; 90%; the last, in ms | 1,095; 1,874; 31,066 | 1,375; 1,931; 9,886 | |
+| The median validator, in %: user space; kernel; syncs; waiting for batches; without a core | 42; 14; 8; 7; 97 | 14; 6; 0; 0; 10 | |
+| Mean interval, in ms | 527 | 1,936 | 250; 2,000 |
+| Validators behind at the end | 31 | 8, all on one host, after the fault | 0 |
+
+The limits are the p99s of the model of these rules, with a machine for each validator. After the partition, the first block took 1.6 s, the longest gap was 4.4 s, and **the drain 36.8 s,** at 5,800/s.
+So the slower start of a drain (2ec5c014) gained nothing on these hosts, against 3 s in the simulator.
+
+**The p99 of 49 s is probably due more to the client's order than to the ledger's rate.** The ledger was 800/s short, which is a backlog of about 7 s of the largest firm's load. But a refused transfer went to the back of its client's queue, and some had over 20 s between attempts.
+Commit 2bd19f2f retried them first. In the client's model, the longest wait in an overload fell from 30 to 34 s to 17 s, where arrival order gives 15. **It is reverted:** after a refusal the window holds one transaction,
+so a payment that stayed refused blocked every later call, even a key's revocation. [On 24 hosts](site-hosts.md#the-seventh-question) it showed no gain, but those never had a long backlog.
+
+**What stands in the way**
+
+| Target | Obstacle | Measurement |
+| --- | --- | --- |
+| `national-2000`: p99 1.0 s | CPU time. These hosts give a validator about 0.55 of a core, and 20,000/s takes all of it, so each hop waits for a core. No part is over a sixth: [batch-cpu.md](../decisions/batch-cpu.md) | 29 µs for each transfer. The p99 is 0.97 s at 8,000/s, and under 2 s at 21,000/s among 192 validators |
+| The same, with one firm at about 9,000/s | Its two gateways. With three times the CPU weight, one still fell behind for good after 26 s, and received copies for its slowed siblings | Validator 25: 120 MB waiting for validation, and four suspects |
+| `halt-2000`: drain 28 s | A host's tunnel carries 45 to 55 MB/s, and the steady load takes 34 of them, with parity of about a half under this jitter | The table of f6deee00 |
+| The same: p99 3.9 s before the fault | Not established. The slowest 1% miss one proposal, and a packet already waits up to 0.1 s in the tunnel | 3.7 s among 192 validators on such hosts |
+| `instant-jitter-2000`: p99 2.0 s | The typical transfer already takes 1.9 s: 0.9 s to a proposal, and 0.9 s to its certificate | The table of f6deee00; the model's p99 is 1.96 s |
+
+Left to try: a client that retries its oldest transfers first, but probes with each call in turn; a gateway that stops being a distributor while it is busy; no hints while the links are the limit; less parity in a drain; and a signature library with AVX-512 IFMA.

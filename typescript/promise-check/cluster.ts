@@ -1,10 +1,10 @@
 import assert from 'node:assert/strict';
 import { execFileSync, spawn, type ChildProcess } from 'node:child_process';
 import { once } from 'node:events';
-import { closeSync, openSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { closeSync, mkdirSync, openSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { join, resolve } from 'node:path';
 import { createInterface } from 'node:readline';
-import { parseGenesis, parseSecretKey, type Network } from '../src/index.js';
+import { parseEncryptionKey, parseGenesis, parseSecretKey, type Network } from '../src/index.js';
 import { FLOODING_FIRM, getTimeMs, type History } from './history.js';
 
 const VALIDATOR_COUNT = 7;
@@ -13,6 +13,7 @@ const START_ATTEMPT_COUNT = 3;
 const START_TIMEOUT_MS = 120_000;
 const RESTART_DELAY_MS = 500;
 const PARTITION_RULE_PRIORITY = 10;
+const OBSERVER_HOST = '127.0.0.2';
 const TLS_HOST = '127.0.0.3';
 
 type KeyRole = 'payment' | 'administration' | 'access';
@@ -24,7 +25,7 @@ export interface Validator {
   readonly peerPort: number;
   readonly stakeShare: number;
   readonly dataDirectory: string;
-  readonly command: readonly string[];
+  command: readonly string[];
 }
 
 function readJson<T>(path: string): T {
@@ -47,11 +48,11 @@ export function configureNamespace(): void {
 }
 
 /** Runs `devnet up` until its first block and stops it, because only a parent process learns why a validator ended. */
-async function createDevnet(directory: string, flags: string[]): Promise<void> {
+async function createDevnet(binaryPath: string, directory: string, flags: string[]): Promise<void> {
   // The ports are random, so a start can fail because another process has bound one.
   for (let attempt = 0; attempt < START_ATTEMPT_COUNT; attempt++) {
     rmSync(directory, { recursive: true, force: true });
-    const child = spawn(getBinaryPath(), ['devnet', 'up', '--json', '--dir', directory, ...DEVNET_FLAGS, ...flags], {
+    const child = spawn(binaryPath, ['devnet', 'up', '--json', '--dir', directory, ...DEVNET_FLAGS, ...flags], {
       stdio: ['ignore', 'pipe', 'inherit'],
       timeout: START_TIMEOUT_MS,
     });
@@ -86,7 +87,7 @@ export class Cluster {
   readonly network: Network;
   readonly validators: Validator[];
   /** Their indexes follow the validators'. The methods that start, signal and kill validators also take them. */
-  readonly observers: Validator[];
+  readonly observers: Validator[] = [];
   /** Belongs to the first validator. */
   readonly tlsListener: ReturnType<typeof enableTls>;
   readonly starts: History['starts'] = [];
@@ -94,9 +95,9 @@ export class Cluster {
   readonly #processes = new Map<Validator, ChildProcess>();
   #partitionRuleCount = 0;
 
-  /** `hasNamespace` is true only in a network namespace that this run created. */
-  static async create(directory: string, hasNamespace: boolean, devnetFlags: string[] = []): Promise<Cluster> {
-    await createDevnet(directory, devnetFlags);
+  /** `hasNamespace` is true only in a network namespace that this run created. Each validator runs `binaryPath` until `upgradeValidator`. */
+  static async create(directory: string, hasNamespace: boolean, devnetFlags: string[] = [], binaryPath = getBinaryPath()): Promise<Cluster> {
+    await createDevnet(binaryPath, directory, devnetFlags);
     return new Cluster(directory, hasNamespace);
   }
 
@@ -108,9 +109,7 @@ export class Cluster {
     this.network = parseGenesis(this.genesis);
     const { genesisValidators } = this.network;
     type NodeManifest = { api_url: string; data_directory: string; command: string[] };
-    const { validators, observers = [] } = readJson<{ validators: NodeManifest[]; observers?: NodeManifest[] }>(join(directory, 'devnet.json'));
-    this.observers = observers.map(({ api_url: url, data_directory: dataDirectory, command }, index) =>
-      ({ index: validators.length + index, firm: genesisValidators.getValidator(index).firm, url, dataDirectory, command, stakeShare: 0, peerPort: 0 }));
+    const { validators } = readJson<{ validators: NodeManifest[] }>(join(directory, 'devnet.json'));
     this.validators = validators.map(({ api_url: url, data_directory: dataDirectory, command }, index) => {
       const { peer_address: peerAddress } = readJson<{ peer_address: string }>(join(dataDirectory, '../config.json'));
       const { firm, stake } = genesisValidators.getValidator(index);
@@ -119,6 +118,26 @@ export class Cluster {
     });
     assert(this.validators[0]);
     this.tlsListener = enableTls(this.validators[0]);
+  }
+
+  /** Configures an observer of `validatorUrls`, which has the port of one validator at another address. */
+  addObserver(validatorUrls: string[]): Validator {
+    const { firm, url } = this.validators[this.observers.length] as Validator;
+    const [observerDirectory, address] = [join(this.directory, `observers/${this.observers.length}`), `${OBSERVER_HOST}:${new URL(url).port}`];
+    const [configPath, dataDirectory] = [join(observerDirectory, 'config.json'), join(observerDirectory, 'data')];
+    mkdirSync(dataDirectory, { recursive: true });
+    writeFileSync(configPath, JSON.stringify({ format_version: 1, genesis_file: '../../genesis.json', data_directory: 'data', api_address: address, observer: { validators: validatorUrls } }));
+    const command = [getBinaryPath(), 'node', 'run', '--config', configPath];
+    const observer = { index: this.validators.length + this.observers.length, firm, url: `http://${address}`, dataDirectory, command, stakeShare: 0, peerPort: 0 };
+    this.observers.push(observer);
+    return observer;
+  }
+
+  /** Restarts `validator` with DOVETAIL_BINARY. */
+  async upgradeValidator(validator: Validator): Promise<void> {
+    await this.killValidators([validator]);
+    validator.command = [getBinaryPath(), ...validator.command.slice(1)];
+    this.startValidators([validator]);
   }
 
   listNonFloodingFirms(): number[] {
@@ -131,6 +150,11 @@ export class Cluster {
 
   readKey(firm: number, role: KeyRole): Uint8Array {
     return parseSecretKey(readFileSync(this.getKeyPath(firm, role), 'utf8'));
+  }
+
+  readEncryptionKeys(firm: number): Uint8Array[] {
+    const keyDirectory = join(this.directory, `firms/${firm}/encryption`);
+    return readdirSync(keyDirectory).map((name) => parseEncryptionKey(readFileSync(join(keyDirectory, name), 'utf8')));
   }
 
   readLogLines(validator: Validator): string[] {

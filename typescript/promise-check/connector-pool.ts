@@ -72,6 +72,10 @@ export class ConnectorPool {
     });
   }
 
+  signalConnector(connector: Connector, signal: 'SIGSTOP' | 'SIGCONT'): void {
+    this.#processes.get(connector)?.kill(signal);
+  }
+
   async killConnector(connector: Connector): Promise<void> {
     const child = this.#processes.get(connector);
     this.#processes.delete(connector);

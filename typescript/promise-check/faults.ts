@@ -53,6 +53,10 @@ export function saveBackup({ dataDirectory }: Validator): void {
   replaceDirectory(dataDirectory, `${dataDirectory}.backup`);
 }
 
+export function restoreBackup({ dataDirectory }: Validator): void {
+  replaceDirectory(`${dataDirectory}.backup`, dataDirectory);
+}
+
 function corruptFiles(directory: string, random: Random): void {
   // The loss of both copies in `identity` is documented to need an operator.
   const paths = readdirSync(directory, { recursive: true, encoding: 'utf8' })
@@ -70,10 +74,11 @@ function corruptFiles(directory: string, random: Random): void {
   }
 }
 
-function damageDisk({ dataDirectory }: Validator, fault: DiskFault, random: Random): void {
+function damageDisk(validator: Validator, fault: DiskFault, random: Random): void {
+  const { dataDirectory } = validator;
   if (fault === 'wipe') rmSync(dataDirectory, { recursive: true });
   // The vote record is restored too, as after a rollback to a host snapshot.
-  if (fault === 'restore') replaceDirectory(`${dataDirectory}.backup`, dataDirectory);
+  if (fault === 'restore') restoreBackup(validator);
   if (fault === 'reindex') rmSync(join(dataDirectory, 'index'), { recursive: true });
   if (fault === 'corrupt') corruptFiles(dataDirectory, random);
 }

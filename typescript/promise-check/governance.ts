@@ -34,6 +34,14 @@ function encodeProposal({ sequence, expiryMs, account, amount, validator, stake 
   return proposalCodec.encode(proposalCodec.parse({ sequence, expiry_ms: expiryMs, description: 'promise check', actions }, 'proposal'));
 }
 
+/** Returns the payload of a governance operation. */
+export function encodeApprovedProposal(cluster: Cluster, proposal: Uint8Array, approvals: { firm: number; signedProposal: Uint8Array; role?: 'payment' }[]): Uint8Array {
+  return Buffer.concat([proposal, u16.encode(approvals.length), ...approvals.flatMap(({ firm, signedProposal, role }) => {
+    const secretKey = cluster.readKey(firm, role ?? 'administration');
+    return [u16.encode(firm), ed25519.getPublicKey(secretKey), ed25519.sign(hexToBytes(computeDigest(cluster.network.genesisHash, 'governance', signedProposal)), secretKey)];
+  })]);
+}
+
 /** Submits proposals that fund an account, change a stake and set an allowance: with and without a quorum, concurrently, and again after they applied. */
 export class GovernanceClient {
   readonly operations: Operation[] = [];
@@ -107,18 +115,12 @@ export class GovernanceClient {
     return { belowQuorum, others };
   }
 
-  #encodeApproval(proposal: Proposal, { firm, signedProposal = proposal, role }: Approval): Uint8Array {
-    const secretKey = this.cluster.readKey(firm, role ?? 'administration');
-    const digest = computeDigest(this.cluster.network.genesisHash, 'governance', encodeProposal(signedProposal));
-    return Buffer.concat([u16.encode(firm), ed25519.getPublicKey(secretKey), ed25519.sign(hexToBytes(digest), secretKey)]);
-  }
-
   /** Signs a new operation of a random firm, and sends its bytes to random validators until the outcome is final. */
   async #submitUntilFinal(proposal: Proposal, unsortedApprovals: Approval[], signal: AbortSignal): Promise<void> {
     const approvals = unsortedApprovals.toSorted((a, b) => a.firm - b.firm);
     const firm = this.#random.drawElement(this.cluster.listNonFloodingFirms());
     const fields = { firm, id: this.#random.drawUuid(), expiryMs: Math.floor(getTimeMs()) + EXPIRY_MS };
-    const payload = Buffer.concat([encodeProposal(proposal), u16.encode(approvals.length), ...approvals.map((approval) => this.#encodeApproval(proposal, approval))]);
+    const payload = encodeApprovedProposal(this.cluster, encodeProposal(proposal), approvals.map((approval) => ({ ...approval, signedProposal: encodeProposal(approval.signedProposal ?? proposal) })));
     const request = { kind: 'operation', firm, id: fields.id, encoded: signOperation(this.cluster, { ...fields, kind: 'governance', payload }) } as const;
     this.operations.push({ ...fields, proposal, approvals: approvals.map((approval) => ({ firm: approval.firm, isValid: !approval.signedProposal && !approval.role })) });
     if ((await submitOperation(this.cluster, this.recorder, this.#random, request, signal)) === 'settled') this.#settledProposals.push(proposal);

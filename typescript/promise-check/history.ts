@@ -45,6 +45,8 @@ export type Block = ChainRecord & { hash: string };
 export interface ResponseBody extends Outcome {
   results?: Outcome[];
   block_hash?: string;
+  protocol_version?: number;
+  round_interval_ms?: number;
   blocks?: Block[];
   snapshot?: Block['snapshot'];
   balance?: string;
@@ -85,7 +87,7 @@ export type Request =
   | { kind: 'ending'; firm: number; id: string; waitMs: number }
   | { kind: 'ending_receipt'; firm: number; id: string }
   | { kind: 'open_transfers'; firm: number; list: 'incoming' | 'outgoing' | 'queue' }
-  | { kind: 'pending_feed'; firm: number; cursor: string; offset: number; limit: number }
+  | { kind: 'pending_feed' | 'message_feed'; firm: number; cursor: string; offset: number; limit: number }
   | Submission
   | { kind: 'lookup' | 'receipt' | 'proof'; firm: number; id: string }
   | { kind: 'operation'; firm: number; id: string; encoded: string }
@@ -231,6 +233,9 @@ export interface History {
   paymentFiles: PaymentFile[];
   keyRotations: KeyRotation[];
 }
+
+/** The part of a history from which the promises about blocks are checked. */
+export type ChainHistory = Pick<History, 'exchanges' | 'faults' | 'starts' | 'blocks'>;
 
 /** Returns milliseconds since 1970, from a monotonic clock. */
 export function getTimeMs(): number {

@@ -1,4 +1,4 @@
-// Usage: main.js [--seed TEXT] [--duration SECONDS] [--workload ledger|checkpoint|connector|pending] [--round-interval MILLISECONDS].
+// Usage: main.js [--seed TEXT] [--duration SECONDS] [--workload ledger|checkpoint|connector|pending] [--round-interval MILLISECONDS,...] [--previous-release EXECUTABLE].
 // The exit status is 0 if every promise held, and otherwise 1.
 import assert from 'node:assert/strict';
 import { spawn, spawnSync } from 'node:child_process';
@@ -6,18 +6,19 @@ import { randomInt } from 'node:crypto';
 import { once } from 'node:events';
 import { mkdtempSync, readlinkSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
-import { join } from 'node:path';
+import { join, resolve } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { parseArgs } from 'node:util';
 import { Cluster, configureNamespace } from './cluster.js';
 import { CONNECTOR_RULES, countAnswers } from './connector-rules.js';
 import { recordConnectorHistory } from './connector-run.js';
+import { FLOW_RULES } from './flow-rules.js';
 import type { Fault } from './history.js';
 import { Model } from './model.js';
 import { PendingModel } from './pending-model.js';
 import { countPendingEvents, PENDING_RULES } from './pending-rules.js';
 import { recordPendingHistory } from './pending-run.js';
-import { countResponses, RULES } from './rules.js';
+import { CHAIN_RULES, countResponses, RULES } from './rules.js';
 import { recordHistory } from './run.js';
 
 const MAX_PRINTED_VIOLATIONS = 3;
@@ -31,8 +32,9 @@ interface RunOptions {
   workload: keyof typeof WORKLOADS;
   seed: string;
   durationMs: number;
-  /** Only the pending workload uses it. */
-  roundIntervalMs: number;
+  /** Only the pending workload uses these two. */
+  roundIntervalsMs: number[];
+  previousRelease?: string;
   directory: string;
   /** The supervisor's network namespace, if the worker is to run in another. */
   parentNamespace?: string;
@@ -62,6 +64,11 @@ function printViolations(name: string, messages: Iterable<string>): number {
   return violations.length;
 }
 
+/** Returns the number of violations. */
+function checkRules<HistoryType, ModelType>(rules: Record<string, (history: HistoryType, model: ModelType) => Iterable<string>>, history: HistoryType, model: ModelType): number {
+  return Object.entries(rules).reduce((count, [name, rule]) => count + printViolations(name, rule(history, model)), 0);
+}
+
 /** Returns the number of violations, as do the other workloads. */
 async function checkLedger({ workload, seed, durationMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
   const cluster = await Cluster.create(join(directory, 'devnet'), hasNamespace, workload === 'checkpoint' ? CHECKPOINT_WORKLOAD_FLAGS : []);
@@ -71,7 +78,7 @@ async function checkLedger({ workload, seed, durationMs, directory }: RunOptions
   printCounts(countResponses(history, model));
   const { faults, checkpointSyncs, exchanges, blocks, entries } = history;
   console.log(`${faults.length} faults, ${checkpointSyncs.length} checkpoint syncs, ${exchanges.length} requests, ${blocks.length} blocks, ${entries.length} entries`);
-  return Object.entries(RULES).reduce((count, [name, rule]) => count + printViolations(name, rule(history, model)), 0);
+  return checkRules(RULES, history, model);
 }
 
 async function checkConnectors({ seed, durationMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
@@ -79,17 +86,19 @@ async function checkConnectors({ seed, durationMs, directory }: RunOptions, hasN
   printCounts(countAnswers(history));
   const { faults, connectorKillCount, instructions, answers } = history;
   console.log(`${faults.length} faults, ${connectorKillCount} kills of connectors, ${instructions.length} instructions, ${answers.length} requests`);
-  return Object.entries(CONNECTOR_RULES).reduce((count, [name, rule]) => count + printViolations(name, rule(history)), 0);
+  return checkRules(CONNECTOR_RULES, history, undefined);
 }
 
-async function checkPendingTransfers({ seed, durationMs, roundIntervalMs, directory }: RunOptions, hasNamespace: boolean): Promise<number> {
-  const cluster = await Cluster.create(join(directory, 'devnet'), hasNamespace, ['--connectors', '--observers', '2', '--round-interval', `${roundIntervalMs}ms`]);
-  const history = await recordPendingHistory(cluster, seed, durationMs, printFault);
+async function checkPendingTransfers(options: RunOptions, hasNamespace: boolean): Promise<number> {
+  const { roundIntervalsMs, previousRelease, directory } = options;
+  const cluster = await Cluster.create(join(directory, 'devnet'), hasNamespace, ['--connectors', '--round-interval', `${roundIntervalsMs[0]}ms`], previousRelease);
+  const { history, chain } = await recordPendingHistory(cluster, options, printFault);
   const model = new PendingModel(history.blocks);
   printCounts(countPendingEvents(history, model));
   const { checkpointSyncs, exchanges, connectorCalls, blocks } = history;
-  console.log(`${checkpointSyncs.length} checkpoint syncs, ${exchanges.length + connectorCalls.length} requests, ${blocks.length} blocks, ${model.pendingTransfers.size} pending transfers`);
-  return Object.entries(PENDING_RULES).reduce((count, [name, rule]) => count + printViolations(name, rule(history, model)), 0);
+  console.log(`${chain.faults.length} faults, ${checkpointSyncs.length} checkpoint syncs, ${exchanges.length + connectorCalls.length} requests, ${blocks.length} blocks, ${model.pendingTransfers.size} pending transfers`);
+  const chainModel = { network: cluster.network, getTimestamp: (height: number): number => blocks[height - 1]?.timestampMs ?? NaN };
+  return checkRules(CHAIN_RULES, chain, chainModel) + checkRules(PENDING_RULES, history, model) + checkRules(FLOW_RULES, history.flows, model);
 }
 
 async function runWorker(options: RunOptions): Promise<number> {
@@ -112,9 +121,9 @@ function canCreateNamespace(): boolean {
 }
 
 /** Runs the worker in a process group of its own. However the worker ends, it kills that group and deletes the data. */
-async function superviseWorker(workload: RunOptions['workload'], seed: string, durationMs: number, roundIntervalMs: number): Promise<number> {
+async function superviseWorker(settings: Omit<RunOptions, 'directory' | 'parentNamespace'>): Promise<number> {
   const parentNamespace = canCreateNamespace() ? getNamespace() : undefined;
-  const options: RunOptions = { workload, seed, durationMs, roundIntervalMs, parentNamespace, directory: mkdtempSync(join(tmpdir(), 'dovetail-promises-')) };
+  const options: RunOptions = { ...settings, parentNamespace, directory: mkdtempSync(join(tmpdir(), 'dovetail-promises-')) };
   const command = [process.execPath, fileURLToPath(import.meta.url), '--worker', JSON.stringify(options)];
   const [executable = '', ...args] = parentNamespace ? ['unshare', '--net', ...command] : command;
   const worker = spawn(executable, args, { detached: true, stdio: ['pipe', 'inherit', 'inherit'] });
@@ -132,12 +141,13 @@ async function superviseWorker(workload: RunOptions['workload'], seed: string, d
   }
 }
 
-const { values } = parseArgs({ options: { seed: { type: 'string' }, duration: { type: 'string', default: '60' }, workload: { type: 'string', default: 'ledger' }, 'round-interval': { type: 'string' }, worker: { type: 'string' } } });
+const { values } = parseArgs({ options: { seed: { type: 'string' }, duration: { type: 'string', default: '60' }, workload: { type: 'string', default: 'ledger' }, 'round-interval': { type: 'string' }, 'previous-release': { type: 'string' }, worker: { type: 'string' } } });
 if (values.worker) process.exit(await runWorker(JSON.parse(values.worker) as RunOptions));
 const durationSeconds = Number(values.duration);
 assert(durationSeconds >= 10 && durationSeconds <= 600, `--duration is ${values.duration}, expected 10 to 600 seconds`);
 assert(Object.hasOwn(WORKLOADS, values.workload), `--workload is ${values.workload}, expected one of ${Object.keys(WORKLOADS).join(', ')}`);
-assert(values['round-interval'] === undefined || values.workload === 'pending', '--round-interval needs --workload pending');
-const roundIntervalMs = Number(values['round-interval'] ?? 250);
-assert(roundIntervalMs >= 100 && roundIntervalMs <= 2_000, `--round-interval is ${values['round-interval']}, expected 100 to 2000 milliseconds`);
-process.exit(await superviseWorker(values.workload as RunOptions['workload'], values.seed ?? String(randomInt(2 ** 31)), 1000 * durationSeconds, roundIntervalMs));
+for (const name of ['round-interval', 'previous-release'] as const) assert(values[name] === undefined || values.workload === 'pending', `--${name} needs --workload pending`);
+const roundIntervalsMs = (values['round-interval'] ?? '250').split(',').map(Number);
+assert(roundIntervalsMs.every((intervalMs) => intervalMs >= 100 && intervalMs <= 2_000), `--round-interval is ${values['round-interval']}, expected 100 to 2000 milliseconds`);
+const [workload, seed, previousRelease] = [values.workload as RunOptions['workload'], values.seed ?? String(randomInt(2 ** 31)), values['previous-release'] && resolve(values['previous-release'])];
+process.exit(await superviseWorker({ workload, seed, durationMs: 1000 * durationSeconds, roundIntervalsMs, previousRelease }));

@@ -14,7 +14,7 @@ const KEY_ACTIONS = { add: 18, revoke: 3 };
 const KEY_ROLES = { payment: 1, access: 3 };
 const RETRY_DELAY_MS = 200;
 
-interface OperationFields {
+export interface OperationFields {
   firm: number;
   id: string;
   kind: keyof typeof OPERATION_KINDS;

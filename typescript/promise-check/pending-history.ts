@@ -1,5 +1,6 @@
 // The record of a run with reservations, queued payments and observers.
 import type { Transfer } from '../src/index.js';
+import type { FlowHistory } from './flow-history.js';
 import type { CheckpointSync, Exchange, History, Position } from './history.js';
 
 export const PENDING_FIRMS = [0, 2, 3];
@@ -7,7 +8,10 @@ export const PENDING_FIRMS = [0, 2, 3];
 export const SHARED_ACCOUNTS = PENDING_FIRMS.flatMap((firm) => [0, 1, 2, 3].map((accountNumber) => `F${firm}-${accountNumber}`));
 /** These owe each other more than they hold, in a cycle. */
 export const CYCLE_ACCOUNTS = PENDING_FIRMS.map((firm) => `F${firm}-4`);
-export const PENDING_ACCOUNTS = [...SHARED_ACCOUNTS, ...CYCLE_ACCOUNTS];
+export const CONNECTOR_FIRMS = [0, 2];
+export const BULK_ACCOUNT_NUMBER = 5;
+export const RECALL_ACCOUNT_NUMBER = 6;
+export const PENDING_ACCOUNTS = [...SHARED_ACCOUNTS, ...CYCLE_ACCOUNTS, ...CONNECTOR_FIRMS.flatMap((firm) => [`F${firm}-${BULK_ACCOUNT_NUMBER}`, `F${firm}-${RECALL_ACCOUNT_NUMBER}`])];
 
 /** The entry at a position. An operation has no transfer. */
 export interface LedgerEntry {
@@ -43,6 +47,7 @@ export interface PendingHistory {
   exchanges: Exchange[];
   observerIndexes: number[];
   connectorCalls: ConnectorCall[];
+  flows: FlowHistory;
   /** From height 1 to the greatest that any response showed. */
   blocks: LedgerBlock[];
   checkpointSyncs: CheckpointSync[];

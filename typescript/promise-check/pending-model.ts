@@ -79,7 +79,7 @@ export class PendingModel {
       if (result !== expected) this.violations.push(`expected ${expected} at time ${timestampMs}: ${JSON.stringify(entry)}`);
       this.#applyEntry(entry, transfer, open);
       if (transfer.kind === 'settlement' && open) settled.push(open);
-      changedAccounts.add(transfer.debit_account).add(transfer.credit_account);
+      if (transfer.kind !== 'message') changedAccounts.add(transfer.debit_account).add(transfer.credit_account);
     }
     for (const account of PENDING_ACCOUNTS) {
       if (this.#getAvailable(account) < 0n) this.violations.push(`${account} has ${this.#getAvailable(account)} available after block ${height}`);
@@ -100,10 +100,12 @@ export class PendingModel {
   #computeResult(candidate: PendingTransfer, open: PendingTransfer | undefined, timestampMs: number): string {
     const { transfer } = candidate;
     const { kind } = transfer;
+    if (kind === 'message') return 'delivered';
     // A connector's marker names accounts that do not exist.
     if (!this.#funds.has(transfer.debit_account)) return 'unknown_debit_account';
     if (getDeadline(transfer) < timestampMs) return 'deadline_passed';
-    if (kind === undefined) return this.#isCovered(transfer) ? 'settled' : 'insufficient_funds';
+    // The workload sends only returns that their originals cover.
+    if (kind === undefined || kind === 'return') return this.#isCovered(transfer) ? 'settled' : 'insufficient_funds';
     if (kind === 'reservation') return this.#isCovered(transfer) ? 'reserved' : 'insufficient_funds';
     if (kind === 'queueable') return this.#isCovered(transfer) && !this.#isPreceded(candidate) ? 'settled' : 'queued';
 

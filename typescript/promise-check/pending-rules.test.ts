@@ -2,6 +2,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import type { Transfer } from '../src/index.js';
+import { createFlowHistory } from './flow-history.js';
 import type { Exchange, Request, ResponseBody } from './history.js';
 import type { ConnectorCall, LedgerEntry, PendingHistory } from './pending-history.js';
 import { PendingModel } from './pending-model.js';
@@ -34,7 +35,7 @@ function buildHistory() {
   };
   const buildCall = (startMs: number): ConnectorCall => ({ firm: 0, id: 'reserved', step: 'post', connector: startMs, startMs, endMs: startMs + 1, httpStatus: 200, body: structuredClone(post) });
   const retry = buildCall(2);
-  const history = { genesis: {}, exchanges: Object.values(reads), observerIndexes: [OBSERVER], connectorCalls: [buildCall(0), retry], blocks, checkpointSyncs: [], exits: [] } as PendingHistory;
+  const history = { genesis: {}, exchanges: Object.values(reads), observerIndexes: [OBSERVER], connectorCalls: [buildCall(0), retry], flows: createFlowHistory(), blocks, checkpointSyncs: [], exits: [] } as PendingHistory;
   return { history, reads, retry, post, settlement, discard };
 }
 

@@ -1,17 +1,19 @@
 // The promises about reservations, queued payments and observers. Each rule yields its violations.
 import { isDeepStrictEqual } from 'node:util';
 import { parseGenesis, verifyEndingReceipt, type Transfer } from '../src/index.js';
+import { listFlowEvents } from './flow-rules.js';
 import { formatKey, getFirm, type Exchange, type Outcome, type Position } from './history.js';
 import type { ConnectorCall, LedgerEntry, PendingHistory } from './pending-history.js';
 import { getPendingKey, type PendingModel, type PendingTransfer } from './pending-model.js';
 
 type Rule = (history: PendingHistory, model: PendingModel) => Iterable<string>;
 
-const EFFECTIVE_RESULTS = new Set(['settled', 'reserved', 'voided', 'queued', 'cancelled', 'timed_out']);
+const EFFECTIVE_RESULTS = new Set(['settled', 'reserved', 'voided', 'queued', 'cancelled', 'timed_out', 'delivered']);
 /** A run that lacks one of these has not tested it. */
 const REQUIRED_COUNTS = [
   'post settled', 'post unknown_reservation', 'void voided', 'release timed_out', 'reservation insufficient_funds', 'settlement settled', 'cancellation cancelled',
   'discard timed_out', 'offset settlement', 'observer ending', 'observer submit', 'observer pending_feed', 'connector start reserved', 'connector start queued',
+  'recall request settled', 'recall answer settled', 'observer message_feed', 'bulk ordered', 'instant settled',
 ];
 
 function describeExchange({ validator, request, httpStatus, body }: Exchange): string {
@@ -98,14 +100,15 @@ function* checkLists({ exchanges }: PendingHistory, model: PendingModel): Iterab
   }
 }
 
-function* checkPendingFeeds({ exchanges }: PendingHistory, model: PendingModel): Iterable<string> {
-  const feeds = new Map<number, LedgerEntry[]>();
+function* checkPendingFeeds({ exchanges, blocks }: PendingHistory, model: PendingModel): Iterable<string> {
+  const feeds = new Map<string, LedgerEntry[]>();
+  const messages = blocks.flatMap(({ entries }) => entries.filter(({ result }) => result === 'delivered')).map((entry) => ({ entry, pending: { transfer: entry.transfer as Transfer } }));
   for (const exchange of exchanges) {
     const { request, body, httpStatus } = exchange;
-    if (request.kind !== 'pending_feed' || httpStatus !== 200) continue;
-    const isVisible = ({ kind, debit_account: debit, credit_account: credit }: Transfer): boolean => getFirm(debit) === request.firm || (kind === 'reservation' && getFirm(credit) === request.firm);
-    const feed = feeds.get(request.firm) ?? model.events.filter(({ pending }) => isVisible(pending.transfer)).map(({ entry }) => entry);
-    feeds.set(request.firm, feed);
+    if ((request.kind !== 'pending_feed' && request.kind !== 'message_feed') || httpStatus !== 200) continue;
+    const isVisible = ({ kind, debit_account: debit, credit_account: credit }: Transfer): boolean => getFirm(debit) === request.firm || (kind !== 'queueable' && getFirm(credit) === request.firm);
+    const feed = feeds.get(formatKey(request.firm, request.kind)) ?? (request.kind === 'pending_feed' ? model.events : messages).filter(({ pending }) => isVisible(pending.transfer)).map(({ entry }) => entry);
+    feeds.set(formatKey(request.firm, request.kind), feed);
     const records = body.transfers ?? [];
     const wrongIndex = records.findIndex((record, index) => !agreesWithEntry(record, feed[request.offset + index]));
     if (wrongIndex >= 0) yield `record ${JSON.stringify(records[wrongIndex])} is not ${JSON.stringify(feed[request.offset + wrongIndex])}: ${describeExchange(exchange)}`;
@@ -157,11 +160,12 @@ function* checkConnectorCalls(history: PendingHistory, model: PendingModel): Ite
   }
 }
 
-export function countPendingEvents({ blocks, exchanges, observerIndexes, connectorCalls }: PendingHistory, model: PendingModel): Map<string, number> {
+export function countPendingEvents({ blocks, exchanges, observerIndexes, connectorCalls, flows }: PendingHistory, model: PendingModel): Map<string, number> {
   const names = [
     ...blocks.flatMap(({ entries }) => entries.map(({ transfer, result }) => `${transfer?.kind ?? 'plain'} ${result}`)),
     ...exchanges.filter(({ validator, httpStatus }) => httpStatus === 200 && observerIndexes.includes(validator)).map(({ request }) => `observer ${request.kind}`),
     ...connectorCalls.map(({ step, body, httpStatus }) => `connector ${step} ${body.result ?? body.code ?? body.status ?? httpStatus}`),
+    ...listFlowEvents(flows, model),
   ];
   const counts = new Map([['offset settlement', model.offsetCount]]);
   for (const name of names) counts.set(name, (counts.get(name) ?? 0) + 1);

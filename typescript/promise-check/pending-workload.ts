@@ -6,8 +6,8 @@ import { signTransaction, type Transfer } from '../src/index.js';
 import type { Cluster, Validator } from './cluster.js';
 import { callConnector, type ConnectorPool } from './connector-pool.js';
 import { getFirm, getTimeMs, type Outcome, type Submission } from './history.js';
-import { CYCLE_ACCOUNTS, PENDING_FIRMS, SHARED_ACCOUNTS, type ConnectorCall } from './pending-history.js';
-import { Random } from './random.js';
+import { CONNECTOR_FIRMS, CYCLE_ACCOUNTS, PENDING_FIRMS, SHARED_ACCOUNTS, type ConnectorCall } from './pending-history.js';
+import { Random, repeatCases } from './random.js';
 import { POLL_INTERVAL_MS, type Recorder } from './recorder.js';
 
 const CLIENT_COUNT = 24;
@@ -64,15 +64,13 @@ export class PendingWorkload {
   }
 
   async runClients(signal: AbortSignal): Promise<void> {
-    const repeatCase = (name: string, count: number, runCase: (random: Random) => Promise<void>): Promise<void>[] => Array.from({ length: count }, async (_, index) => {
-      for (let caseIndex = 0; !signal.aborted; caseIndex++) await Promise.all([runCase(new Random(`${this.seed}/${name}/${index}/${caseIndex}`)), sleep(POLL_INTERVAL_MS)]);
-    });
     await Promise.all([
-      ...repeatCase('ledger', CLIENT_COUNT, (random) => this.#runLedgerCase(random)),
-      ...repeatCase('cycle', CYCLE_CLIENT_COUNT, (random) => this.#runCycleCase(random)),
-      ...repeatCase('connector', CONNECTOR_CLIENT_COUNT, (random) => this.#runConnectorCase(random)),
-      ...repeatCase('read', READER_COUNT, (random) => this.#readState(random)),
-      ...PENDING_FIRMS.map((firm) => this.#followFeed(firm, signal)),
+      repeatCases(`${this.seed}/ledger`, CLIENT_COUNT, signal, (random) => this.#runLedgerCase(random)),
+      repeatCases(`${this.seed}/cycle`, CYCLE_CLIENT_COUNT, signal, (random) => this.#runCycleCase(random)),
+      repeatCases(`${this.seed}/connector`, CONNECTOR_CLIENT_COUNT, signal, (random) => this.#runConnectorCase(random)),
+      repeatCases(`${this.seed}/read`, READER_COUNT, signal, (random) => this.#readState(random)),
+      ...PENDING_FIRMS.map((firm) => this.#followFeed('pending_feed', firm, signal)),
+      ...CONNECTOR_FIRMS.map((firm) => this.#followFeed('message_feed', firm, signal)),
     ]);
   }
 
@@ -148,9 +146,8 @@ export class PendingWorkload {
   }
 
   async #runConnectorCase(random: Random): Promise<void> {
-    const firms = [...new Set(this.pool.connectors.map((connector) => connector.firm))];
-    const [firm, isReservation] = [random.drawElement(firms), random.drawInteger(2) === 0];
-    const { id, debit_account, credit_account, currency, amount } = drawPayment(random, firms, firm, isReservation ? MAX_RESERVED_AMOUNT / 10 : MAX_QUEUED_AMOUNT);
+    const [firm, isReservation] = [random.drawElement(CONNECTOR_FIRMS), random.drawInteger(2) === 0];
+    const { id, debit_account, credit_account, currency, amount } = drawPayment(random, CONNECTOR_FIRMS, firm, isReservation ? MAX_RESERVED_AMOUNT / 10 : MAX_QUEUED_AMOUNT);
     const untilMs = Math.round(getTimeMs()) + MIN_CONNECTOR_LEAD_MS + 2 * this.roundIntervalMs;
     const payment = { idempotency_key: id, debit_account, credit_account, currency, amount: (Number(amount) / 100).toFixed(2), remittance: id };
     const requests = {
@@ -178,6 +175,7 @@ export class PendingWorkload {
   }
 
   async #readState(random: Random): Promise<void> {
+    if (this.pendingTransfers.length === 0) return;
     const transfer = random.drawElement(random.drawElement([this.pendingTransfers, this.pendingTransfers.slice(-200)]));
     const [firm, id] = [getFirm(transfer.debit_account), transfer.id];
     const request = random.drawElement([
@@ -188,10 +186,10 @@ export class PendingWorkload {
   }
 
   /** Reads each page at another node. */
-  async #followFeed(firm: number, signal: AbortSignal): Promise<void> {
+  async #followFeed(kind: 'pending_feed' | 'message_feed', firm: number, signal: AbortSignal): Promise<void> {
     const random = new Random(`${this.seed}/feed/${firm}`);
     for (let cursor = '0', offset = 0; !signal.aborted; await sleep(POLL_INTERVAL_MS)) {
-      const { body, httpStatus } = await this.recorder.sendRequest(random.drawElement(this.#nodes), { kind: 'pending_feed', firm, cursor, offset, limit: 1 + random.drawInteger(100) });
+      const { body, httpStatus } = await this.recorder.sendRequest(random.drawElement(this.#nodes), { kind, firm, cursor, offset, limit: 1 + random.drawInteger(100) });
       if (httpStatus === 200) [cursor, offset] = [body.next ?? cursor, offset + (body.transfers?.length ?? 0)];
     }
   }

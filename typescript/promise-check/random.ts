@@ -1,5 +1,8 @@
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
+
+const MIN_CASE_DURATION_MS = 50;
 
 /** A deterministic stream of random values for each `seed`. */
 export class Random {
@@ -33,4 +36,11 @@ export class Random {
   drawUetr(): string {
     return this.drawUuid().replace(/^(.{14}).(.{4})./, (_, start: string, middle: string) => `${start}4${middle}8`);
   }
+}
+
+/** Runs `clientCount` sequences of cases until `signal` aborts. Each case has a random stream of its own. */
+export async function repeatCases(seed: string, clientCount: number, signal: AbortSignal, runCase: (random: Random) => Promise<void>): Promise<void> {
+  await Promise.all(Array.from({ length: clientCount }, async (_, index) => {
+    for (let caseIndex = 0; !signal.aborted; caseIndex++) await Promise.all([runCase(new Random(`${seed}/${index}/${caseIndex}`)), sleep(MIN_CASE_DURATION_MS)]);
+  }));
 }

@@ -34,7 +34,8 @@ function formatPath(request: UnaryRequest): string {
     case 'open_transfers':
       return `firms/${request.firm}/${request.list === 'queue' ? 'queue' : `reservations?direction=${request.list}`}`;
     case 'pending_feed':
-      return `firms/${request.firm}/pending-feed?cursor=${request.cursor}&limit=${request.limit}`;
+    case 'message_feed':
+      return `firms/${request.firm}/${request.kind === 'pending_feed' ? 'pending-feed' : 'messages'}?cursor=${request.cursor}&limit=${request.limit}`;
     case 'status':
     case 'evidence':
       return request.kind;

@@ -5,11 +5,12 @@ import { createGenesisHead, verifyReceipt, verifyRecord, type Transfer } from '.
 import { computePathRoot } from '../src/receipt.js';
 import { resultCodec } from '../src/structures.js';
 import { hashTransfer } from '../src/transaction.js';
-import { comparePositions, FLOODING_FIRM, formatKey, getFirm, getOwner, REVOCATION_ID, type AccessSteps, type Entry, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
+import { comparePositions, FLOODING_FIRM, formatKey, getFirm, getOwner, REVOCATION_ID, type AccessSteps, type ChainHistory, type Entry, type Exchange, type FileRow, type FileRun, type History, type OperationRecord, type Outcome, type PaymentFile, type Submission } from './history.js';
 import { formatEntry, formatMovement, formatTransfer, type Model } from './model.js';
 import { deriveRetryId, isFreshnessMarker, listMarkerIds } from './payment-files.js';
 
 type Rule = (history: History, model: Model) => Iterable<string>;
+type ChainModel = Pick<Model, 'network' | 'getTimestamp'>;
 
 const OVERLOAD_CODES = ['rate_limited', 'overloaded'];
 const RETRYABLE_CODES = [...OVERLOAD_CODES, 'catching_up', 'behind_min_height', 'cutoff_not_reached', 'unavailable'];
@@ -21,8 +22,11 @@ const FAULT_ONSET_MS = 500;
 export const MAX_RESUME_MS = 30_000;
 /** Both the interval between samples of the `go_` and `process_` metrics, and the time until one is served. */
 const RESOURCE_SAMPLE_DELAY_MS = 15_000;
-/** A validator is current for 4 s after it applied a block. The rest covers the time between applying the block and noting that. */
-const MAX_CURRENT_MS = 4_250;
+/** A validator is current for this many rounds after it applied a block, and at least for MIN_CURRENT_MS. */
+const CURRENT_ROUND_COUNT = 4;
+const MIN_CURRENT_MS = 4_000;
+/** Covers the time between applying a block and noting that. */
+const CURRENT_MARGIN_MS = 250;
 const MAX_CLOCK_SKEW_MS = 5_000;
 /** A validator must notice within this time that no quorum hears it, whether or not it hears the others. */
 export const MAX_UNNOTICED_ISOLATION_MS = 8_000;
@@ -78,7 +82,7 @@ function getShownHeight(exchange: Exchange): number {
   return Math.max(...heights, ...listHeadHeights(exchange), body.to_height ?? 0, body.blocks?.at(-1)?.header.height ?? 0);
 }
 
-function* checkSingleChain({ exchanges, blocks }: History, model: Model): Iterable<string> {
+function* checkSingleChain({ exchanges, blocks }: ChainHistory, model: ChainModel): Iterable<string> {
   const hashes = blocks.map(({ header }) => hashHeader(model.network, header));
   for (const exchange of exchanges) {
     const { request, body } = exchange;
@@ -90,7 +94,7 @@ function* checkSingleChain({ exchanges, blocks }: History, model: Model): Iterab
   }
 }
 
-function* checkCertificates({ blocks }: History, { network }: Model): Iterable<string> {
+function* checkCertificates({ blocks }: ChainHistory, { network }: ChainModel): Iterable<string> {
   try {
     blocks.reduce((head, block) => verifyRecord(network, head, block), createGenesisHead(network));
   } catch (error) {
@@ -425,7 +429,7 @@ function isRefusedForOverload({ body }: Exchange): boolean {
 }
 
 /** Returns the start of the process that answered, or undefined if one started during the exchange. */
-function findProcessStart({ starts }: History, { validator, startMs, endMs }: Exchange): History['starts'][number] | undefined {
+function findProcessStart({ starts }: ChainHistory, { validator, startMs, endMs }: Exchange): History['starts'][number] | undefined {
   const start = starts.findLast((candidate) => candidate.validator === validator && candidate.timeMs < endMs);
   return start && start.timeMs < startMs ? start : undefined;
 }
@@ -510,8 +514,8 @@ function isHeadRead({ request, httpStatus, body }: Exchange): boolean {
   return httpStatus === 200 && (request.kind === 'status' || request.kind === 'account');
 }
 
-/** A response without the stale mark is from a block that is recent, and that its process had not already shown 4 s earlier. */
-function* checkFreshness(history: History, model: Model): Iterable<string> {
+/** A response without the stale mark is from a block that is recent, and that its process had not shown for longer than it stays current. */
+function* checkFreshness(history: ChainHistory, model: ChainModel): Iterable<string> {
   const firstShownTimes = new Map<string, number>();
   for (const exchange of history.exchanges.filter(isHeadRead)) {
     const { validator, startMs, endMs, staleMs, body: { height = 0 } } = exchange;
@@ -519,7 +523,8 @@ function* checkFreshness(history: History, model: Model): Iterable<string> {
     const firstShownMs = firstShownTimes.get(key) ?? endMs;
     firstShownTimes.set(key, firstShownMs);
     const ageMs = startMs - Math.min(firstShownMs, model.getTimestamp(height) + MAX_CLOCK_SKEW_MS);
-    if (staleMs === undefined && ageMs > MAX_CURRENT_MS) yield `the head was at least ${Math.round(ageMs)} ms old, and is not marked: ${describeExchange(exchange)}`;
+    const intervalMs = history.blocks[height - 1]?.header.round_interval_ms || model.network.parameters.round_interval_ms;
+    if (staleMs === undefined && ageMs > Math.max(MIN_CURRENT_MS, CURRENT_ROUND_COUNT * intervalMs) + CURRENT_MARGIN_MS) yield `the head was at least ${Math.round(ageMs)} ms old, and is not marked: ${describeExchange(exchange)}`;
   }
 }
 
@@ -552,20 +557,20 @@ function* checkCheckpointSyncs(history: History, model: Model): Iterable<string>
   }
 }
 
-function* checkHalts({ exchanges, faults }: History, model: Model): Iterable<string> {
+function* checkHalts({ exchanges, faults }: ChainHistory, model: ChainModel): Iterable<string> {
   for (const { description, startMs, endMs } of faults.filter(({ preventsQuorum }) => preventsQuorum)) {
     const exchange = exchanges.find((candidate) => candidate.endMs < endMs && model.getTimestamp(getShownHeight(candidate)) > startMs + FAULT_ONSET_MS);
     if (exchange) yield `a block was proposed and certified during "${description}": ${describeExchange(exchange)}`;
   }
 }
 
-function* checkResumption({ faults }: History): Iterable<string> {
+function* checkResumption({ faults }: ChainHistory): Iterable<string> {
   for (const { description, resumeMs } of faults) {
     if (resumeMs > MAX_RESUME_MS) yield `the ledger resumed ${Math.round(resumeMs)} ms after "${description}", expected at most ${MAX_RESUME_MS}`;
   }
 }
 
-function* checkEquivocation({ exchanges }: History): Iterable<string> {
+function* checkEquivocation({ exchanges }: ChainHistory): Iterable<string> {
   for (const exchange of exchanges) if (exchange.body.evidence?.length) yield `a validator signed conflicting messages: ${describeExchange(exchange)}`;
 }
 
@@ -612,9 +617,18 @@ function* checkCoverage(history: History, model: Model): Iterable<string> {
   if (!counts.has('file_run SIGKILL') && !counts.has('file_run 5')) yield 'no run of a payment file was interrupted';
 }
 
-export const RULES = {
+/** The pending workload has these too. */
+export const CHAIN_RULES = {
   single_chain: checkSingleChain,
   certificates: checkCertificates,
+  freshness: checkFreshness,
+  halt: checkHalts,
+  resumption: checkResumption,
+  no_equivocation: checkEquivocation,
+} satisfies Record<string, (history: ChainHistory, model: ChainModel) => Iterable<string>>;
+
+export const RULES = {
+  ...CHAIN_RULES,
   append_only: checkAppendOnly,
   min_height: checkMinHeight,
   finality: checkFinality,
@@ -639,12 +653,8 @@ export const RULES = {
   revocation: checkRevocation,
   receipt_access: checkReceiptAccess,
   resource_metrics: checkResourceMetrics,
-  freshness: checkFreshness,
   delivery: checkDelivery,
   checkpoint_sync: checkCheckpointSyncs,
-  halt: checkHalts,
-  resumption: checkResumption,
-  no_equivocation: checkEquivocation,
   no_crash: checkExits,
   coverage: checkCoverage,
 } satisfies Record<string, Rule>;

@@ -36,7 +36,7 @@ export async function readBlocks(recorder: Recorder, validator: Validator, heigh
 }
 
 /** Adds the snapshot to each block whose snapshot differs from its parent's. */
-async function attachSnapshots({ network, validators }: Cluster, recorder: Recorder, blocks: Block[]): Promise<Block[]> {
+export async function attachSnapshots({ network, validators }: Cluster, recorder: Recorder, blocks: Block[]): Promise<Block[]> {
   const records: Block[] = [];
   for (const block of blocks) {
     const { height, snapshot_hash: snapshotHash } = block.header;

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,13 +29,12 @@ func (f *fixture) newReorderingConnector() (_ *testConnector, successorCount *at
 		if !strings.HasSuffix(request.URL.Path, "/transactions") || isReordered.Swap(true) {
 			return nil
 		}
-		body := require.Value(io.ReadAll(request.Body))
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		var submitted wire.SubmitRequest
-		require.NoError(f, json.Unmarshal(body, &submitted))
-		successors := slices.DeleteFunc(submitted.Transactions, func(encoded []byte) bool {
-			return require.Value(protocol.ParseTransaction(f.Network, encoded)).Predecessor == nil
-		})
+		var successors [][]byte
+		for _, transaction := range f.parseSubmission(request) {
+			if transaction.Predecessor != nil {
+				successors = append(successors, transaction.Encoded)
+			}
+		}
 		successorCount.Store(int64(len(successors)))
 		require.NoError(f, f.Endpoints[0].Submit(f.Context(), successors, client.SubmitOptions{Wait: 4 * time.Second}, func(client.Outcome) {}))
 		return nil
@@ -94,6 +92,71 @@ func TestSkippedSuccessorIsSentAgainWithOtherBytes(t *testing.T) {
 			f.Errorf("the successor was sent with %d encodings, expected 2", encodingCount)
 		}
 	})
+}
+
+func TestRequestsOfALargeChainReachTheValidatorInOrder(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var isDelayed, isDelayOver atomic.Bool
+		var requestCount, overtakingCount atomic.Int64
+		payer := f.newInterceptedConnector(0, func(request *http.Request) error {
+			if !strings.HasSuffix(request.URL.Path, "/transactions") {
+				return nil
+			}
+			if requestCount.Add(1); !isDelayed.Swap(true) {
+				time.Sleep(100 * time.Millisecond)
+				isDelayOver.Store(true)
+			} else if !isDelayOver.Load() {
+				overtakingCount.Add(1)
+			}
+			return nil
+		})
+		payer.requireSettledBulkMessage()
+		if requestCount.Load() < 2 || overtakingCount.Load() != 0 {
+			f.Errorf("%d of %d requests overtook the first, expected none of at least 2", overtakingCount.Load(), requestCount.Load())
+		}
+	})
+}
+
+func TestLargeChainCompletesAfterItsFirstRequestFails(t *testing.T) {
+	for name, isHung := range map[string]bool{"at once": false, "without an answer": true} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				var hasFailed atomic.Bool
+				f.newInterceptedConnector(0, func(request *http.Request) error {
+					if !strings.HasSuffix(request.URL.Path, "/transactions") || f.parseSubmission(request)[0].Predecessor != nil || hasFailed.Swap(true) {
+						return nil
+					} else if isHung {
+						<-request.Context().Done()
+					}
+					return io.ErrUnexpectedEOF
+				}).requireSettledBulkMessage()
+			})
+		})
+	}
+}
+
+// parseSubmission leaves the body of request readable.
+func (f *fixture) parseSubmission(request *http.Request) (transactions []*protocol.Transaction) {
+	body := require.Value(io.ReadAll(request.Body))
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	var submitted wire.SubmitRequest
+	require.NoError(f, json.Unmarshal(body, &submitted))
+	for _, encoded := range submitted.Transactions {
+		transactions = append(transactions, require.Value(protocol.ParseTransaction(f.Network, encoded)))
+	}
+	return transactions
+}
+
+// requireSettledBulkMessage sends a pacs.008 whose chain needs two requests to a validator.
+func (c *testConnector) requireSettledBulkMessage() {
+	transactions := make([]string, 2000)
+	for number := range transactions {
+		transactions[number] = buildTransaction(number, "1")
+	}
+	report := c.sendRequest("/v1/iso20022?wait_ms=60000", buildCreditTransfer(transactions...)).Body.String()
+	if settledCount := strings.Count(report, ">ACSC<"); settledCount != len(transactions) {
+		c.t.Errorf("%d payments are settled, expected %d", settledCount, len(transactions))
+	}
 }
 
 func TestPaidPaymentIsNoPredecessor(t *testing.T) {

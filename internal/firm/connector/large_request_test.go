@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 )
 
 func TestLargeRequestsCompleteAtAnyLatency(t *testing.T) {
@@ -120,6 +122,51 @@ func TestLargeRequestCompletesWithinItsWaitWhileLookupsTimeOut(t *testing.T) {
 		body := payer.sendRequest("/v1/payment-batches", buildBatch(count, "1")).Body.String()
 		if settledCount := strings.Count(body, `"status":"settled"`); settledCount != count {
 			f.Errorf("%d payments are settled, expected %d", settledCount, count)
+		}
+	})
+}
+
+func TestBulkLookupsOfManyAccountsStayWithinTheirPermits(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const accountCount = 100
+		var payments []string
+		for account := range accountCount {
+			// The two kinds need a transaction each, and so a chain.
+			replacer := strings.NewReplacer(`"F0-1"`, fmt.Sprintf(`"F0-%d"`, account))
+			payments = append(payments, replacer.Replace(buildPayment(fmt.Sprint("plain-", account), "F1-1", "1")),
+				replacer.Replace(buildQueueable(fmt.Sprint("queueable-", account), "1", "normal", time.Hour)))
+		}
+		var openCount, excessCount, lookupCount atomic.Int64
+		payer := f.newInterceptedConnector(0, func(request *http.Request) error {
+			if strings.HasSuffix(request.URL.Path, "/lookup") {
+				if lookupCount.Add(1); openCount.Add(1) > lookup.MaxConcurrentBulkLookups {
+					excessCount.Add(1)
+				}
+				time.Sleep(40 * time.Millisecond)
+				openCount.Add(-1)
+			}
+			return nil
+		})
+		payer.requireBatchOutcomes(strings.TrimSuffix(strings.Repeat("settled, ", len(payments)), ", "), payments...)
+		if lookupCount.Load() < accountCount || excessCount.Load() != 0 {
+			f.Errorf("%d of %d bulk lookups exceeded the permits, expected none of at least %d", excessCount.Load(), lookupCount.Load(), accountCount)
+		}
+	})
+}
+
+func TestReturnMessageReadsItsOriginalOnce(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.newConnector(0).requireStatuses(buildCreditTransfer(buildTransaction(1, "5")), "ACSC")
+		time.Sleep(time.Second)
+		var readCount atomic.Int64
+		payee := f.newInterceptedConnector(1, func(request *http.Request) error {
+			if strings.Contains(request.URL.Path, formatUETR(1)) && !strings.HasSuffix(request.URL.Path, "/proof") {
+				readCount.Add(1)
+			}
+			return nil
+		})
+		if payee.requireStatuses(buildReturn("R", formatOriginal(1, 1), "1"), "ACSC"); readCount.Load() != 1 {
+			f.Errorf("the original was read %d times, expected 1", readCount.Load())
 		}
 	})
 }

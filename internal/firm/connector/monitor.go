@@ -130,6 +130,8 @@ func (c *Connector) checkLedger(ctx context.Context) {
 		current.cause, err = "the audit log cannot be written", auditErr
 	case signerErr != nil:
 		current.cause, err = "the HSM does not sign with the payment key", signerErr
+	case c.hasUnregisteredPaymentKey():
+		current.cause = fmt.Sprintf("--key is not a current payment key of firm %d", c.config.Client.Firm)
 	case isPublished && !opener.HasKey(ownKey):
 		current.cause = customerdata.ErrKeyNotHeld.Error()
 	}

@@ -3,6 +3,7 @@ package connector
 import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // healthChecker is a signer that can become unavailable, such as a key in an HSM.
@@ -17,6 +18,15 @@ func (c *Config) checkPaymentKey() *client.Problem {
 		return problems.New(client.CodeForbidden, "this connector only reads, because it has no --key; send the request to one with the payment key")
 	}
 	return nil
+}
+
+// hasUnregisteredPaymentKey reports a key that is revoked, or belongs to another role or firm.
+func (c *Connector) hasUnregisteredPaymentKey() bool {
+	if c.config.IsReadOnly() {
+		return false
+	}
+	publicKey, err := protocol.GetSignerKey(c.config.Client.Signer)
+	return err != nil || c.keyring.LacksFirmKey(protocol.FirmKey{Role: protocol.RolePayment, PublicKey: publicKey})
 }
 
 // checkSignerHealth also reconnects an idle connector to its HSM.

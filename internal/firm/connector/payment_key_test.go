@@ -83,6 +83,17 @@ func TestSigningFailureIsNeverFinal(t *testing.T) {
 	})
 }
 
+func TestConnectorWithoutACurrentPaymentKeyIsNotReady(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		config := f.buildClientConfig(0, 0)
+		config.Signer = f.buildClientConfig(1, 0).Signer
+		payer := f.newConnectorWith(config)
+		defer payer.startServing()()
+		time.Sleep(2 * monitorInterval)
+		payer.requireResponse("/readyz", "", http.StatusServiceUnavailable, "--key is not a current payment key of firm 0")
+	})
+}
+
 var finalStatusPattern = regexp.MustCompile(`"status":"(refused|rejected|expired)"`)
 
 func TestConnectorWithoutAPaymentKeyOnlyReads(t *testing.T) {

@@ -16,20 +16,32 @@ import (
 // original names the payment that an instruction returns.
 type original struct {
 	key protocol.TransferKey
+	// settled, unless nil, is the transfer that a search found with key. It lacks its reference, for which the request holds no memory.
+	settled *protocol.Transfer
 	// hasAccounts is set if the caller stated the return's accounts, which must then be the original's, reversed.
 	hasAccounts bool
 	// mayBeOther is set if the stated references are not unique, so that another search may find another original.
 	mayBeOther bool
 }
 
+// readOriginal returns the record of returned with any ending applied, or nil if its ID is unknown.
+func (c *Connector) readOriginal(ctx context.Context, returned *original) (*client.TransferRecord, error) {
+	if returned.settled != nil {
+		return &client.TransferRecord{Status: client.StatusSettled, Transfer: returned.settled}, nil
+	}
+	record, err := c.finder.LookUpTransfer(ctx, returned.key)
+	if record == nil || err != nil {
+		return record, err
+	}
+	found := &lookup.Payment{Key: returned.key, Record: record}
+	err = c.finder.ApplyEnding(ctx, found)
+	return found.Record, err
+}
+
 // resolveReturn makes in.transfer the return of in.original, sets in.denial, or returns why it cannot.
 func (c *Connector) resolveReturn(ctx context.Context, caller *tokens.Token, in *instruction) *finality.Outcome {
 	key := in.original.key
-	record, err := c.finder.LookUpTransfer(ctx, key)
-	if found := (&lookup.Payment{Key: key, Record: record}); record != nil && err == nil {
-		err = c.finder.ApplyEnding(ctx, found)
-		record = found.Record
-	}
+	record, err := c.readOriginal(ctx, in.original)
 	// A validator hides every transfer of another firm that has not paid this one.
 	if err != nil && client.GetCode(err) != client.CodeForbidden {
 		return new(finality.NewFailure(client.CodeUnavailable, "look up the original: %v", err))
@@ -105,6 +117,8 @@ func (c *Connector) identifyOriginal(ctx context.Context, caller *tokens.Token, 
 		reason.IsTemporary = !isUnique
 		return reason
 	}
-	in.original = &original{key: found.Key, mayBeOther: !isUnique}
+	settled := *transfer
+	settled.Reference = nil
+	in.original = &original{key: found.Key, settled: &settled, mayBeOther: !isUnique}
 	return nil
 }

@@ -107,7 +107,7 @@ func (p *payer) finishDecidedPayments(admitted *admission, sequence []*payment) 
 	defer cancel()
 	undecided, chunks := slices.Clone(sequence), slices.Collect(slices.Chunk(ids, client.MaxLookupIDs))
 	_ = lookup.ForEachIndex(len(chunks), func(chunkIndex int) error {
-		response, err := p.ledger.LookUpTransfers(ctx, p.config.Client.Firm, chunks[chunkIndex])
+		response, err := p.finder.LookUpOwnTransfers(ctx, chunks[chunkIndex])
 		if err != nil {
 			return err
 		}
@@ -195,7 +195,7 @@ func (p *payer) buildChain(sequence []*payment, roundInterval time.Duration) (_ 
 	for _, transaction := range transactions {
 		paymentCount += len(transaction.Transfers)
 	}
-	chain, _ := ordering.NewChain(ctx, p.ledger, transactions, roundInterval)
+	chain, _ := ordering.NewChain(ctx, p.finder, transactions, roundInterval)
 	return chain, paymentCount
 }
 

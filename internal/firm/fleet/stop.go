@@ -15,7 +15,7 @@ type StopReport struct {
 	IsSafe bool `json:"safe"`
 	// Reasons has one element for each condition that is not met.
 	Reasons []string `json:"reasons,omitempty"`
-	// RemainingStakePercent is the lowest share of stake that one of the remaining healthy validators would reach.
+	// RemainingStakePercent is the share of stake that all of the remaining healthy validators would reach.
 	RemainingStakePercent float64 `json:"remaining_stake_percent"`
 	// RemainingValidatorCount counts the firm's healthy validators that would still accept payments.
 	RemainingValidatorCount int `json:"remaining_validator_count"`
@@ -90,8 +90,19 @@ func (c *stopCheck) describeProblem(role string) string {
 	return ""
 }
 
+// describeLowestReach returns a message suffix about the validator that reaches the least stake, or "" if all reach the same.
+func describeLowestReach(validators []*NodeStatus) string {
+	compareReach := func(a, b *NodeStatus) int { return cmp.Compare(a.Diagnosis.ReachableStake, b.Diagnosis.ReachableStake) }
+	lowest := slices.MinFunc(validators, compareReach)
+	if compareReach(lowest, slices.MaxFunc(validators, compareReach)) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (%s reaches the least)", lowest.Name)
+}
+
 // checkStake returns StopReport.RemainingStakePercent. One of the firm's validators counts only if it is in remaining, because a
-// restarted validator is reachable before it votes. Another firm's counts if it is in the current epoch and reachable.
+// restarted validator is reachable before it votes. Another firm's counts if it is in the current epoch.
+// None counts that one of remaining cannot reach: each pings only samples of its peers, and alone needs minutes to find a large outage.
 func (c *stopCheck) checkStake(remaining []*NodeStatus) (lowestPercent float64, err error) {
 	firmsByID := make(map[protocol.ValidatorID]protocol.FirmID)
 	for _, validator := range c.current {
@@ -110,25 +121,28 @@ func (c *stopCheck) checkStake(remaining []*NodeStatus) (lowestPercent float64, 
 		}
 		isAvailable[id] = true
 	}
+	for _, status := range remaining {
+		for _, id := range status.Diagnosis.UnreachableValidators {
+			isAvailable[id] = false
+		}
+	}
 	lowestPercent = 100
 	for _, set := range []struct {
 		description string
 		validators  []protocol.Validator
 	}{{"stake", c.current}, {"the stake after the pending changes", c.pending}} {
-		for _, status := range remaining {
-			var stake, totalStake uint64
-			for _, validator := range set.validators {
-				totalStake += validator.Stake
-				if _, isUnreachable := slices.BinarySearch(status.Diagnosis.UnreachableValidators, validator.ID); isAvailable[validator.ID] && !isUnreachable {
-					stake += validator.Stake
-				}
+		var stake, totalStake uint64
+		for _, validator := range set.validators {
+			if totalStake += validator.Stake; isAvailable[validator.ID] {
+				stake += validator.Stake
 			}
-			percent := 100 * float64(stake) / float64(max(totalStake, 1))
-			if percent < lowestPercent && percent < float64(c.minStakePercent) {
-				err = fmt.Errorf("%s would reach %.1f%% of %s, expected at least %d%%%s", status.Name, percent, set.description, c.minStakePercent, c.describeProblem(RoleValidator))
-			}
-			lowestPercent = min(lowestPercent, percent)
 		}
+		percent := 100 * float64(stake) / float64(max(totalStake, 1))
+		if percent < lowestPercent && percent < float64(c.minStakePercent) {
+			err = fmt.Errorf("the remaining validators would reach %.1f%% of %s, expected at least %d%%%s",
+				percent, set.description, c.minStakePercent, c.describeProblem(RoleValidator)+describeLowestReach(remaining))
+		}
+		lowestPercent = min(lowestPercent, percent)
 	}
 	return lowestPercent, err
 }

@@ -44,7 +44,14 @@ func TestStopDecision(t *testing.T) {
 		{"exactly the minimum", func(c *stopCheck) { c.statuses[2].Problem = "down" }, ""},
 		{"reachable sibling does not vote", func(c *stopCheck) { c.statuses[2].Problem, c.minStakePercent = "does not vote", 81 }, "80.0% of stake, expected at least 81% (v2: does not vote)"},
 		{"sibling is not in the inventory", func(c *stopCheck) { c.statuses, c.minStakePercent = slices.Delete(c.statuses, 2, 3), 81 }, "80.0% of stake"},
-		{"one validator reaches less", func(c *stopCheck) { c.statuses[2].Diagnosis.UnreachableValidators = []protocol.ValidatorID{1, 3} }, "v2 would reach 75.0%"},
+		{"one validator reaches less", func(c *stopCheck) {
+			c.statuses[1].Diagnosis.ReachableStake, c.statuses[2].Diagnosis.ReachableStake = 100, 85
+			c.statuses[2].Diagnosis.UnreachableValidators = []protocol.ValidatorID{1, 3}
+		}, "75.0% of stake, expected at least 80% (v2 reaches the least)"},
+		{"each validator has found a part of an outage", func(c *stopCheck) {
+			c.statuses[1].Diagnosis.UnreachableValidators, c.statuses[2].Diagnosis.UnreachableValidators = []protocol.ValidatorID{2}, []protocol.ValidatorID{3}
+		}, "75.0% of stake"},
+		{"stopped validator is cut off", func(c *stopCheck) { c.statuses[0].Diagnosis.UnreachableValidators = []protocol.ValidatorID{1, 2, 3, 4} }, ""},
 		{"pending stake increase", func(c *stopCheck) { c.pending[0].Stake = 30 }, "75.0% of the stake after the pending changes"},
 		{"pending validator", func(c *stopCheck) { c.pending = append(c.pending, protocol.Validator{ID: 5, Firm: 2, Stake: 20}) }, "75.0% of the stake after"},
 		{"last ingress", func(c *stopCheck) { c.statuses[1].Problem, c.statuses[2].Problem = "down", "down" }, "no healthy validator would remain"},

@@ -125,6 +125,15 @@ func TestCopiedKeyNamesBothFirms(t *testing.T) {
 	}
 }
 
+func TestTwoVersionsOfAMemberFileAreNamed(t *testing.T) {
+	original, corrected := newTestFirm(t, 1), newTestFirm(t, 1)
+	corrected.Validators[0].Stake++
+	require.NoError(t, corrected.Sign(corrected.signer))
+	if _, err := assembleFirms(t, original, newTestFirm(t, 2), corrected); strings.Count(fmt.Sprint(err), "member.json") != 2 {
+		t.Errorf("error is %v, expected the paths of both files", err)
+	}
+}
+
 // FuzzMemberFile signs each input, as its firm could. An accepted member must give a valid genesis.
 func FuzzMemberFile(f *testing.F) {
 	firm := newTestFirm(f, 1)

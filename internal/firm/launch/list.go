@@ -40,6 +40,13 @@ func Assemble(parameters protocol.Parameters, paths []string) (*MemberList, erro
 	if err := errors.Join(failures...); err != nil {
 		return nil, fmt.Errorf("correct or leave out these member files:\n%w", err)
 	}
+	indexesByName := make(map[string]int)
+	for index, member := range list.Members {
+		if other, exists := indexesByName[member.Name]; exists && list.Members[other].Hash() != member.Hash() {
+			return nil, fmt.Errorf("%s and %s are different member files with the name %.64q; leave one out", paths[other], paths[index], member.Name)
+		}
+		indexesByName[member.Name] = index
+	}
 	slices.SortFunc(list.Members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	list.Members = slices.CompactFunc(list.Members, func(a, b Member) bool { return a.Hash() == b.Hash() })
 	return list, list.checkCombination()

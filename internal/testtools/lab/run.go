@@ -68,9 +68,10 @@ type Options struct {
 	ProfiledValidators []int
 	// MetricPrefixes selects the series that are sampled into LogDirectory, at SampledValidators. Without
 	// those, each host samples its first validator.
-	MetricPrefixes    []string
-	SampledValidators []int
-	MaxProcs          int
+	MetricPrefixes      []string
+	SampledValidators   []int
+	MaxProcs            int
+	PrioritizesGateways bool
 	// PreviousRelease is the lab program from which the scenario's upgrade starts. The default is this one.
 	PreviousRelease string
 	Load            load.Options
@@ -221,7 +222,8 @@ func (r *run) startValidators(ctx context.Context) (stop func(), err error) {
 	r.logf("starting %d of %d validators; the first API is %s", len(r.plan.ListValidators(r.HostIndex)), len(r.plan.Layout.Validators), r.plan.GetAPIURL(r.plan.ListValidators(r.HostIndex)[0]))
 	r.cluster, err = cluster.Start(cluster.Config{
 		Plan: r.plan, HostIndex: r.HostIndex, Recorder: r.recorder, Directory: r.DataDirectory, IsFirstStart: r.isFirstStart(), HasExternalFaults: r.hasExternalFaults(),
-		LogDirectory: r.LogDirectory, LogLevel: r.LogLevel, ProfiledValidators: r.ProfiledValidators, MaxProcs: r.MaxProcs, PreviousExecutable: r.PreviousRelease,
+		LogDirectory: r.LogDirectory, LogLevel: r.LogLevel, ProfiledValidators: r.ProfiledValidators, MaxProcs: r.MaxProcs, PrioritizesGateways: r.PrioritizesGateways,
+		PreviousExecutable: r.PreviousRelease,
 	})
 	if err != nil {
 		return nil, err

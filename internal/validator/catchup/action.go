@@ -56,6 +56,9 @@ type VerifyBlock struct {
 type ApplyBlock struct {
 	Block   *protocol.CertifiedBlock
 	Batches []*protocol.Batch
+	// Child, unless nil, is the unverified block of the next height, and ChildBatches are those of its batches that have arrived.
+	Child        *protocol.CertifiedBlock
+	ChildBatches []*protocol.Batch
 }
 
 func (Send) isAction()        {}

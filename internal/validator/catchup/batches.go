@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// The batches that are downloaded ahead take at most minBufferBytes, or bufferedBlockCount recent blocks
-	// if that is more. The next block to apply is exempt. Those that siblings delegated take as much again.
-	minBufferBytes     = 32 << 20
-	bufferedBlockCount = 2
+	// The batches that are downloaded ahead take at most bufferedSeconds of the ledger, from minBufferBytes to maxBufferBytes, or
+	// bufferedBlockCount recent blocks if that is more. The next block to apply is exempt. Those that siblings delegated take as much again.
+	minBufferBytes, maxBufferBytes      = 32 << 20, 96 << 20
+	bufferedSeconds, bufferedBlockCount = 8, 2
+	// A batch that this validator held already shares its bytes with the mempool, so it counts for its length over localBytesDivisor.
+	localBytesDivisor = 2
 	// minEntryBytes is the least that an entry counts for, which bounds their number.
 	minEntryBytes = 4 << 10
 	// A batch that only siblings need is kept for delegationLifetime after their last request.
@@ -51,7 +53,12 @@ func newBatchTable() batchTable {
 }
 
 func (c *Core) getBufferBytes() int {
-	return max(minBufferBytes*c.getDepthFactor(), bufferedBlockCount*c.meanBlockBytes)
+	byteCount := min(max(int(bufferedSeconds*c.ledgerRate.getBytesPerSecond()), minBufferBytes), maxBufferBytes)
+	// Under heavy jitter a block takes many seconds from its request to its last batch.
+	if c.remoteLane.window.hasHeavyJitter() {
+		byteCount = maxBufferBytes
+	}
+	return max(byteCount, bufferedBlockCount*c.meanBlockBytes)
 }
 
 func (t *batchTable) setCountedBytes(entry *batchEntry, byteCount int) {
@@ -74,7 +81,8 @@ func (c *Core) addEntry(key batchKey, block *blockDownload) *batchEntry {
 	if entry == nil {
 		entry = &batchEntry{key: key, block: block, isLoading: true}
 		c.entries[key] = entry
-		c.setCountedBytes(entry, max(c.getMeanBytes(KindCertifiedBatch), minEntryBytes))
+		// A load does not wait for room, and a false manifest can list the largest local batches at every height.
+		c.setCountedBytes(entry, max(c.getMeanBytes(KindCertifiedBatch), protocol.MaxBatchBytes/localBytesDivisor))
 		task := c.allocateTask()
 		c.loads[task] = entry
 		c.emitAction(LoadBatch{task, key.hash})
@@ -105,8 +113,10 @@ func (c *Core) finishLoad(event ObjectChecked) {
 	}
 	entry.isLoading = false
 	if event.IsValid {
-		c.storeBatch(entry, event.Batch)
+		c.storeBatch(entry, event.Batch, len(event.Batch.Encoded)/localBytesDivisor)
 	} else {
+		c.setCountedBytes(entry, max(c.getMeanBytes(KindCertifiedBatch), minEntryBytes))
+		c.isPipelineChanged = true
 		c.fetchEntry(entry)
 	}
 }
@@ -130,9 +140,9 @@ func (c *Core) fetchEntry(entry *batchEntry) {
 	c.startFetch(entry.fetch)
 }
 
-func (c *Core) storeBatch(entry *batchEntry, batch *protocol.Batch) {
+func (c *Core) storeBatch(entry *batchEntry, batch *protocol.Batch, countedBytes int) {
 	entry.batch, entry.fetch = batch, nil
-	c.setCountedBytes(entry, max(len(batch.Encoded), minEntryBytes))
+	c.setCountedBytes(entry, max(countedBytes, minEntryBytes))
 	c.notifyWaiters(entry)
 	c.isPipelineChanged = true
 	if entry.block == nil {

@@ -26,6 +26,9 @@ const (
 	// targetQueueDelay and targetLossRate are what this validator's pulls may add to a link.
 	targetQueueDelay = 20 * time.Millisecond
 	targetLossRate   = 0.02
+	// Loss below maxPathLossRate does not hold a validator's downloads below ledgerRateFactor times the ledger's rate. It
+	// would otherwise never gain, and the broadcast sends it nearly as much whatever the loss.
+	maxPathLossRate, ledgerRateFactor = 1.0 / 3, 2
 	// minLossSampleChunks is the least that gives a loss rate.
 	minLossSampleChunks = 512
 	// The window grows by a sixteenth, and by a quarter at first and after slowStartCount measurements
@@ -71,6 +74,8 @@ type linkState struct {
 	// rate is the transport's estimate, in bytes a second. sharerCount validators may use the link.
 	rate, sharerCount int
 	hasHeavyJitter    bool
+	// minRate is the window's share of ledgerRateFactor times the ledger's rate, or 0.
+	minRate float64
 }
 
 // congestionWindow bounds the requested bytes that have not arrived, so that the queue of the slowest link
@@ -165,7 +170,7 @@ func (w *congestionWindow) recordRoundTrip(sentAt Instant, peer *source, link li
 	hasSamples := len(w.delays) >= minSampleCount && (w.jitter > 0 || len(w.delays) >= 3*minSampleCount)
 	if hasSamples && now-w.measuredFrom >= max(w.roundTrip/2, minMeasurementTime) {
 		w.measureDelay()
-		w.adjustLimit(w.measureLoss(), link.hasHeavyJitter, now)
+		w.adjustLimit(w.measureLoss(), link, now)
 		if link.hasHeavyJitter {
 			w.limitBytes = max(min(w.limitBytes, int(float64(link.rate)*w.roundTrip.Seconds())), minWindowBytes)
 		}
@@ -215,9 +220,11 @@ func (w *congestionWindow) hasHeavyJitter() bool {
 	return w.getToleratedDelay() > heavyJitterDelay.Seconds()
 }
 
-func (w *congestionWindow) adjustLimit(isLossNew, ignoresDelay bool, now Instant) {
-	isLossy, isDelayed := w.loss.getExcess() > targetLossRate, w.delay.getExcess() > w.getToleratedDelay() && !ignoresDelay
-	switch {
+func (w *congestionWindow) adjustLimit(isLossNew bool, link linkState, now Instant) {
+	isLossy, isDelayed := w.loss.getExcess() > targetLossRate, w.delay.getExcess() > w.getToleratedDelay() && !link.hasHeavyJitter
+	switch floorBytes := min(int(link.minRate*w.roundTrip.Seconds()), maxWindowBytes); {
+	case isLossy && !isDelayed && w.loss.value < maxPathLossRate && w.limitBytes <= floorBytes:
+		w.limitBytes, w.loss.base, w.loss.firstBytes = floorBytes, w.loss.value+w.loss.margin, 0
 	case isLossy && isLossNew:
 		// The delay of a full queue does not follow the window, so it must not become the base.
 		w.delay.firstBytes = 0

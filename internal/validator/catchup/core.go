@@ -152,8 +152,10 @@ func (c *Core) receiveMessage(from protocol.ValidatorID, message *Message) {
 		return
 	}
 	switch message.messageType {
-	case typeRequest, typeDelegation:
-		c.receiveRequest(from, message)
+	case typeRequest, typeDelegation, typeRepeatedRequest, typeRepeatedDelegation:
+		if request := c.recentRequests.filterRequest(from, message); request != nil {
+			c.receiveRequest(from, request)
+		}
 	case typeAvailable:
 		c.receiveAvailable(from, message)
 	case typeHeightQuery, typeHeight:

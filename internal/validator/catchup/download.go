@@ -18,8 +18,6 @@ const (
 	maxUnansweredRequests = 4
 	// maxRequests is the range of Message.requestIndex.
 	maxRequests = 256
-	// A request for the last maxDoubledChunks is sent twice, because a block waits for its slowest batch. Loss raises both numbers.
-	maxDoubledChunks = 3
 )
 
 type downloadState uint8
@@ -55,8 +53,12 @@ type download struct {
 	sentTimes                 []Instant
 	mask                      chunkMask
 	firstChunkAt, lastChunkAt Instant
-	// copyCount is how often the request was sent.
+	// copyCount is how often the peer was asked to send each chunk.
 	copyCount int
+	// request, which was last sent at repeatedAt, has pendingRepetitions left.
+	request            *Message
+	repeatedAt         Instant
+	pendingRepetitions int
 	// awaitedCount chunks are reserved in the window, and receivedCount have arrived.
 	awaitedCount, receivedCount int
 	// unansweredCount counts the requests since the last new chunk.
@@ -146,7 +148,7 @@ func (c *Core) sendRequest(d *download) {
 		}
 	}
 	if d.copyCount = 1; d.chunks != nil {
-		d.copyCount = min(max(d.lane.scaleRequestLimit(2*maxDoubledChunks)/d.missingCount, 1), d.lane.scaleRequestLimit(2))
+		d.copyCount = d.lane.countCopies(d.missingCount)
 	}
 	window.recordRequest(count*chunkBytes, min(count, expectedCount)*chunkBytes, c.now)
 	d.state, d.awaitedCount, d.receivedCount = downloadRequested, count, 0
@@ -161,6 +163,7 @@ func (c *Core) sendRequest(d *download) {
 	for range d.copyCount {
 		c.emitAction(send)
 	}
+	d.request, d.repeatedAt, d.pendingRepetitions = send.Message, c.now, d.lane.countRepetitions()
 	d.sentTimes = append(d.sentTimes, c.now)
 }
 
@@ -184,8 +187,8 @@ func (c *Core) finishRequest(d *download) {
 	if d.receivedCount > 0 {
 		d.source.peakDelay -= max(d.source.peakDelay-(d.lastChunkAt-d.getSentTime()), 0) / 16
 		d.lane.window.recordChunks(d.getSentTime(), d.receivedCount+d.awaitedCount, d.awaitedCount, c.now)
-		// The copies of a request hide its loss. The window of pendingLane does not yield to loss, so more requests there would add to an overload.
-		if d.copyCount == 1 && d.lane != c.pendingLane {
+		// The copies of a request hide its loss.
+		if d.copyCount == 1 {
 			d.lane.lossRate += (float64(d.awaitedCount)/float64(d.receivedCount+d.awaitedCount) - d.lane.lossRate) / 16
 		}
 	}

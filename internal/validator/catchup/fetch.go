@@ -111,10 +111,12 @@ type fetchTable struct {
 }
 
 func newFetchTable(random *rand.Rand) fetchTable {
+	pendingLane := newLane()
+	pendingLane.hasFixedLimits = true
 	return fetchTable{
 		requestedFetches: make(map[FetchID]*fetch), checkedFetches: make(map[TaskID]*fetch), downloads: make(map[uint32]*download),
 		lastDownloadID: random.Uint32(), meanObjectBytes: make(map[Kind]int),
-		siblingLane: newLane(), remoteLane: newLane(), pendingLane: newLane(),
+		siblingLane: newLane(), remoteLane: newLane(), pendingLane: pendingLane,
 	}
 }
 
@@ -178,7 +180,7 @@ func (c *Core) scheduleFetch(f *fetch) {
 	for _, d := range f.downloads {
 		// A peer's timeout can have shrunk since its request, and the slow round trip can fall before the deadline.
 		if deadline := c.getDownloadDeadline(d); deadline != Never {
-			dueAt = min(dueAt, max(deadline, c.now+1), c.now+maxTimeout)
+			dueAt = min(dueAt, max(min(deadline, d.getRepetitionTime()), c.now+1), c.now+maxTimeout)
 		}
 	}
 	if dueAt < f.dueAt {
@@ -198,6 +200,8 @@ func (c *Core) expireFetchTimers() {
 		for _, d := range slices.Clone(f.downloads) {
 			if c.getDownloadDeadline(d) <= c.now {
 				c.expireRequest(d)
+			} else if d.getRepetitionTime() <= c.now {
+				c.repeatRequest(d)
 			}
 		}
 		c.scheduleFetch(f)
@@ -304,6 +308,6 @@ func (c *Core) finishCheck(event ObjectChecked) {
 	if f.block != nil {
 		c.receiveBlock(f.block, event.Block, complete.source.id)
 	} else if f.batch != nil {
-		c.storeBatch(f.batch, event.Batch)
+		c.storeBatch(f.batch, event.Batch, len(event.Batch.Encoded))
 	}
 }

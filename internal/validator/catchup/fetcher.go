@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
@@ -48,12 +49,15 @@ type Fetcher struct {
 	firms      FirmsChanged
 	distant    []protocol.ValidatorID
 
-	mutex      sync.Mutex
-	core       *Core
-	isClosed   bool
-	timer      *time.Timer
-	timerDue   Instant
-	serveFuncs map[Kind]ServeFunc
+	mutex    sync.Mutex
+	core     *Core
+	isClosed bool
+	timer    *time.Timer
+	timerDue Instant
+	// isContended caches the verdict of contention. A validator that is far behind gets no broadcasts, so only its timers show a shortage of CPU time.
+	contention  contention.Meter
+	isContended bool
+	serveFuncs  map[Kind]ServeFunc
 	// callers receive the CheckObject and FailFetch actions of each call of Fetch.
 	callers    map[FetchID]chan Action
 	syncer     *Syncer
@@ -63,13 +67,13 @@ type Fetcher struct {
 // NewFetcher starts serving requests.
 func NewFetcher(messenger transport.Messenger) *Fetcher {
 	f := &Fetcher{
-		messenger: messenger, origin: time.Now(), closed: make(chan struct{}), timerDue: Never,
+		messenger: messenger, origin: time.Now(), closed: make(chan struct{}), timerDue: Never, contention: contention.NewMeter(),
 		serveFuncs: make(map[Kind]ServeFunc), callers: make(map[FetchID]chan Action),
 	}
 	f.core = NewCore(Config{
 		Host: host{f}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), MaxReads: max(runtime.GOMAXPROCS(0)/coresPerRead, minReads),
 		GetBroadcastBytes: func() int { return messenger.GetQueuedBytes(transport.Data) }, GetLinkRate: messenger.GetSendRate,
-		GetSlowRoundTrip: messenger.GetSlowRoundTrip, IsOutpaced: f.isOutpaced.Load,
+		GetSlowRoundTrip: messenger.GetSlowRoundTrip, IsOutpaced: func() bool { return f.isContended || f.isOutpaced.Load() },
 	})
 	f.timer = time.AfterFunc(time.Hour, func() { f.handleEvent(TimerExpired{}) })
 	f.timer.Stop()
@@ -187,13 +191,15 @@ func (f *Fetcher) handleEvent(event Event) {
 	if f.isClosed {
 		return
 	}
+	now := time.Since(f.origin)
 	switch event := event.(type) {
 	case TimerExpired:
+		f.contention.RecordDelay(max(now-f.timerDue, 0))
+		f.isContended = f.contention.IsContended()
 		f.timerDue = Never
 	case FetchCanceled:
 		delete(f.callers, event.Fetch)
 	}
-	now := time.Since(f.origin)
 	for _, action := range f.core.Handle(now, event) {
 		f.performAction(action)
 	}

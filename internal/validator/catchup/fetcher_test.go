@@ -176,3 +176,20 @@ func TestReadsThatWaitForAnArchiveDelayNoPendingBatch(t *testing.T) {
 		requireFetch(t, fetchers[0], newRequest(object, 1), 200*time.Millisecond)
 	})
 }
+
+func TestLateTimersCountAsAShortageOfCPUTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, fetchers := startFetchers(t, 2, wanConditions)
+		fetcher := fetchers[0]
+		for _, delay := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 0} {
+			for range 32 {
+				fetcher.timerDue = time.Since(fetcher.origin)
+				time.Sleep(delay)
+				fetcher.handleEvent(TimerExpired{})
+			}
+			if actual, expected := fetcher.core.config.IsOutpaced(), delay > time.Millisecond; actual != expected {
+				t.Errorf("IsOutpaced is %t after timers that were %s late, expected %t", actual, delay, expected)
+			}
+		}
+	})
+}

@@ -17,6 +17,8 @@ func FuzzReceiveMessage(f *testing.F) {
 		{messageType: typeDelegation, kind: KindCertifiedBatch, key: key, data: []byte{3}},
 		{messageType: typeChunk, downloadID: 1, objectBytes: 3, data: []byte{1, 2, 3}},
 		{messageType: typeChunk, downloadID: 1, chunkIndex: 1, objectBytes: chunkBytes + 1, data: []byte{1}},
+		{messageType: typeRepeatedRequest, kind: KindCertifiedBatch, key: key, data: []byte{3}},
+		{messageType: typeRepeatedDelegation, kind: KindCertifiedBatch, key: key, data: []byte{3}},
 		{messageType: typeRefusal, downloadID: 1},
 		{messageType: typeDeferral, downloadID: 1},
 		{messageType: typeAvailable, key: key},

@@ -30,12 +30,12 @@ func (s *Syncer) serveBatch(key []byte) []byte {
 	if batch, err := s.config.ReadBatch(height, hash); err == nil {
 		return batch
 	}
-	return s.config.GetLocalBatch(hash)
+	return s.config.ReadLocalBatch(hash)
 }
 
 func (s *Syncer) loadBatch(load LoadBatch) ObjectChecked {
-	batch, err := decodeBatch(s.config.Network, load.Hash, s.config.GetLocalBatch(load.Hash))
-	return ObjectChecked{Task: load.Task, IsValid: err == nil, Batch: batch}
+	batch := s.config.LoadLocalBatch(load.Hash)
+	return ObjectChecked{Task: load.Task, IsValid: batch != nil && batch.Hash == load.Hash, Batch: batch}
 }
 
 func (s *Syncer) checkObject(check CheckObject) ObjectChecked {

@@ -49,8 +49,10 @@ type lane struct {
 	flows [priorityCount][]*flow
 	// meanDuration is source.meanDuration over the successful downloads from all peers.
 	meanDuration time.Duration
-	// lossRate is the smoothed share of missing chunks in the requests that got any, so dead peers do not raise it. It stays 0 in pendingLane.
+	// lossRate is the smoothed share of missing chunks in the requests that got any, so dead peers do not raise it.
 	lossRate float64
+	// hasFixedLimits is set in pendingLane. Its window does not yield to loss, so more chunks there would add to an overload.
+	hasFixedLimits bool
 }
 
 func newLane() *lane { return &lane{window: newCongestionWindow(), meanDuration: defaultRoundTrip} }
@@ -60,6 +62,9 @@ func (l *lane) getHedgeDelay() time.Duration { return max(3*l.meanDuration, minH
 
 // scaleRequestLimit multiplies requestCount by the mean number of requests that a chunk takes, if lossRate applies in both directions.
 func (l *lane) scaleRequestLimit(requestCount int) int {
+	if l.hasFixedLimits {
+		return requestCount
+	}
 	deliveryRate := 1 - min(l.lossRate, maxLossRate)
 	return int(float64(requestCount) / (deliveryRate * deliveryRate))
 }
@@ -111,7 +116,9 @@ func (c *Core) getLinkState(l *lane) linkState {
 	switch l {
 	case c.remoteLane:
 		link.sharerCount += len(c.siblings)
+		link.minRate = ledgerRateFactor * c.ledgerRate.getBytesPerSecond() / float64(1+c.countLaggingSiblings())
 	case c.siblingLane:
+		link.minRate = ledgerRateFactor * c.ledgerRate.getBytesPerSecond()
 		link.hasHeavyJitter = link.hasHeavyJitter && l.window.hasHeavyJitter()
 	default:
 		link.hasHeavyJitter = l.window.hasHeavyJitter()
@@ -139,7 +146,7 @@ func (c *Core) sendRequests() {
 
 func (c *Core) raiseWindowToLinkShare(l *lane) {
 	link := c.getLinkState(l)
-	l.window.limitBytes = max(l.window.limitBytes, int(linkShare*float64(link.rate/link.sharerCount)*l.window.roundTrip.Seconds()))
+	l.window.limitBytes = max(l.window.limitBytes, int(max(linkShare*float64(link.rate/link.sharerCount), link.minRate)*l.window.roundTrip.Seconds()))
 }
 
 func (c *Core) fillWindow(l *lane) {

@@ -8,14 +8,9 @@ import (
 )
 
 const (
-	// The number of blocks downloaded at once grows with each applied one, so a false claim costs little.
+	// Above the target, the number of blocks downloaded at once grows with each applied one, so a false claim costs little.
 	minLookahead = 2
 	maxLookahead = 128
-	// provenLookahead is the least for heights up to the target.
-	provenLookahead = 8
-	// Under heavy jitter a block takes seconds from its request to its last batch, so provenLookahead and
-	// minBufferBytes count jitterDepthFactor times.
-	jitterDepthFactor = 3
 	// unprovenAttempts bounds the peers asked for an object that may not exist.
 	unprovenAttempts = 8
 	// maxInvalidBlocks bounds the invalid blocks fetched for a height that is only claimed.
@@ -58,18 +53,12 @@ type pipeline struct {
 	// verifiedSources holds the source of the last valid block, if any.
 	verifiedSources []protocol.ValidatorID
 	// busyBlock awaits BlockVerified or BlockApplied.
-	busyBlock *blockDownload
+	busyBlock  *blockDownload
+	ledgerRate ledgerRateMeter
 }
 
 func newPipeline() pipeline {
 	return pipeline{lookahead: minLookahead, pipelineDeadline: Never, pollDue: Never}
-}
-
-func (c *Core) getDepthFactor() int {
-	if c.remoteLane.window.hasHeavyJitter() {
-		return jitterDepthFactor
-	}
-	return 1
 }
 
 func (c *Core) startPipeline() {
@@ -120,7 +109,7 @@ func (c *Core) startBlocks(appliedHeight uint64) {
 	if lastHeight <= appliedHeight {
 		c.lookahead = minLookahead
 	}
-	lastHeight = min(lastHeight, max(appliedHeight+uint64(c.lookahead), min(appliedHeight+uint64(provenLookahead*c.getDepthFactor()), c.target)))
+	lastHeight = min(lastHeight, max(appliedHeight+uint64(c.lookahead), min(appliedHeight+maxLookahead, c.target)))
 	for height := appliedHeight + uint64(len(c.blocks)) + 1; height <= lastHeight; height++ {
 		c.blocks = append(c.blocks, c.startBlock(height, 0))
 	}
@@ -202,7 +191,17 @@ func (c *Core) advanceHead() {
 	}
 	c.busyBlock = head
 	c.meanBlockBytes += (blockBytes - c.meanBlockBytes) / 4
-	c.emitAction(ApplyBlock{head.block, batches})
+	c.ledgerRate.recordBlock(&head.block.Header, blockBytes)
+	action := ApplyBlock{Block: head.block, Batches: batches}
+	if len(c.blocks) > 1 {
+		action.Child = c.blocks[1].block
+		for _, entry := range c.blocks[1].entries {
+			if entry.batch != nil {
+				action.ChildBatches = append(action.ChildBatches, entry.batch)
+			}
+		}
+	}
+	c.emitAction(action)
 }
 
 func (c *Core) finishVerification(isValid bool) {

@@ -64,7 +64,8 @@ type server struct {
 	rowReadCount   int
 	serverDeadline Instant
 	// unsentBytes counts the chunks among the current actions.
-	unsentBytes int
+	unsentBytes    int
+	recentRequests recentRequests
 }
 
 func newServer() server {

@@ -123,6 +123,16 @@ func (c *Core) findOwner(hash protocol.Hash) (owner *sibling) {
 	return owner
 }
 
+// countLaggingSiblings counts the siblings that probably download their share of the batches over the same link.
+func (c *Core) countLaggingSiblings() (count int) {
+	for _, s := range c.siblings {
+		if s.isAvailable(c.now) && s.height < c.target {
+			count++
+		}
+	}
+	return count
+}
+
 // excludeSlowSiblings keeps a sibling with a slow link or disk from holding back head, the next block.
 func (c *Core) excludeSlowSiblings(head *blockDownload) {
 	if c.now-c.headSince <= maxSiblingWait || c.now-c.remoteActiveAt <= remoteIdleTime {

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"math/rand/v2"
@@ -50,6 +51,10 @@ type simulationConfig struct {
 	minDelay, maxDelay, jitter time.Duration
 	isInOrder                  bool
 	lossRate                   float64
+	// hasLAN removes the jitter and the loss inside a firm.
+	hasLAN bool
+	// roundInterval is simulatedRoundInterval if it is 0.
+	roundInterval              time.Duration
 	nodeMegabits, firmMegabits float64
 	// A block has batchCount batches of a mean of batchBytes. The ledger starts at initialHeight.
 	batchCount, batchBytes int
@@ -99,6 +104,10 @@ type simulatedNode struct {
 	applied           uint64
 	isLagging, isDead bool
 	lacksHistory      bool
+	// hostLossRate is the further loss of its packets, in both directions.
+	hostLossRate float64
+	// localBatchPercent of the batches have reached it by broadcast.
+	localBatchPercent int
 	uplink, downlink  link
 	timerDue          Instant
 	lastHeard         map[protocol.ValidatorID]Instant
@@ -108,6 +117,7 @@ type simulatedNode struct {
 }
 
 func newSimulation(config simulationConfig) *simulation {
+	config.roundInterval = cmp.Or(config.roundInterval, simulatedRoundInterval)
 	s := &simulation{
 		simulationConfig: config, random: rand.New(rand.NewPCG(config.seed, 0)), height: config.initialHeight,
 		lastArrivals: make(map[[2]protocol.ValidatorID]Instant),
@@ -128,7 +138,7 @@ func newSimulation(config simulationConfig) *simulation {
 		n.handleEvent(FirmsChanged{Firms: firms, Self: n.id, Siblings: slices.DeleteFunc(n.ListPeers(), func(id protocol.ValidatorID) bool { return firms[id] != firms[n.id] })})
 		n.handleEvent(SyncStarted{})
 	}
-	s.repeatTask(simulatedRoundInterval, s.certifyBlock)
+	s.repeatTask(s.roundInterval, s.certifyBlock)
 	return s
 }
 
@@ -200,14 +210,30 @@ func (s *simulation) getBatchBytes(hash protocol.Hash) int {
 	return s.batchBytes/2 + int(binary.BigEndian.Uint32(hash[8:]))%s.batchBytes
 }
 
+func (s *simulation) newBatch(hash protocol.Hash) *protocol.Batch {
+	return &protocol.Batch{Hash: hash, Encoded: zeroBytes[:s.getBatchBytes(hash)]}
+}
+
 func (s *simulation) newBlock(height uint64) *protocol.CertifiedBlock {
-	block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Height: height}, Manifest: make(protocol.Manifest, s.batchCount)}}
+	timestamp := protocol.Time(height) * protocol.Time(s.roundInterval.Milliseconds())
+	block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Height: height, Timestamp: timestamp}, Manifest: make(protocol.Manifest, s.batchCount)}}
 	random := rand.New(rand.NewPCG(height, 7))
 	for index := range block.Manifest {
 		binary.BigEndian.PutUint64(block.Manifest[index][:], random.Uint64())
 		binary.BigEndian.PutUint64(block.Manifest[index][8:], random.Uint64())
 	}
 	return block
+}
+
+func (n *simulatedNode) isOnLAN(peer protocol.ValidatorID) bool {
+	return n.hasLAN && n.getFirm(n.id) == n.getFirm(peer)
+}
+
+func (n *simulatedNode) getJitter(peer protocol.ValidatorID) time.Duration {
+	if n.isOnLAN(peer) {
+		return 0
+	}
+	return n.jitter
 }
 
 func (n *simulatedNode) GetHeight() uint64       { return n.applied }
@@ -232,7 +258,7 @@ func (n *simulatedNode) ListPeers() (peers []protocol.ValidatorID) {
 }
 
 func (n *simulatedNode) GetPeerStatus(id protocol.ValidatorID) PeerStatus {
-	return PeerStatus{IsReachable: true, RoundTrip: 2*n.getDelay(n.id, id) + n.jitter, Silence: n.now - n.lastHeard[id]}
+	return PeerStatus{IsReachable: true, RoundTrip: 2*n.getDelay(n.id, id) + n.getJitter(id), Silence: n.now - n.lastHeard[id]}
 }
 
 func (n *simulatedNode) handleEvent(event Event) {
@@ -272,7 +298,11 @@ func (n *simulatedNode) performAction(action Action) {
 	case ReadObject:
 		n.postEvent(taskTime, ObjectRead{action.Task, n.readObject(action.Kind, action.Key)})
 	case LoadBatch:
-		n.postEvent(taskTime, ObjectChecked{Task: action.Task})
+		loaded := ObjectChecked{Task: action.Task, IsValid: int(action.Hash[7])*100/256 < n.localBatchPercent}
+		if loaded.IsValid {
+			loaded.Batch = n.newBatch(action.Hash)
+		}
+		n.postEvent(taskTime, loaded)
 	case CheckObject:
 		checked := ObjectChecked{Task: action.Task, IsValid: true}
 		if height, isBlock := ParseBlockKey(action.Key); action.Fetch != 0 {
@@ -281,7 +311,7 @@ func (n *simulatedNode) performAction(action Action) {
 			checked.Block = n.newBlock(height)
 		} else {
 			_, hash, _ := ParseBatchKey(action.Key)
-			checked.Batch = &protocol.Batch{Hash: hash, Encoded: zeroBytes[:n.getBatchBytes(hash)]}
+			checked.Batch = n.newBatch(hash)
 		}
 		n.postEvent(taskTime, checked)
 	case VerifyBlock:
@@ -314,10 +344,10 @@ func (n *simulatedNode) readObject(kind Kind, key []byte) []byte {
 func (n *simulatedNode) sendMessage(to *simulatedNode, message *Message) {
 	// The transport queues what the uplink cannot take yet.
 	n.uplink.idleAt = max(n.uplink.idleAt, n.now) + time.Duration(float64(message.GetSize()+53)/n.uplink.bytesPerSecond*1e9)
-	if n.random.Float64() < n.lossRate {
+	if !n.isOnLAN(to.id) && n.random.Float64() < n.lossRate+max(n.hostLossRate, to.hostLossRate) {
 		return
 	}
-	arrival := n.uplink.idleAt + n.getDelay(n.id, to.id) + time.Duration(n.random.Int64N(int64(n.jitter)+1))
+	arrival := n.uplink.idleAt + n.getDelay(n.id, to.id) + time.Duration(n.random.Int64N(int64(n.getJitter(to.id))+1))
 	if pair := [2]protocol.ValidatorID{n.id, to.id}; n.isInOrder {
 		arrival = max(arrival, n.lastArrivals[pair])
 		n.lastArrivals[pair] = arrival

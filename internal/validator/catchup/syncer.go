@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -25,12 +26,16 @@ type SyncerConfig struct {
 	// unchecked, because a validator that is repairing a gap can serve blocks above its height.
 	ReadBlock func(height uint64) (*protocol.CertifiedBlock, error)
 	ReadBatch func(height uint64, hash protocol.Hash) ([]byte, error)
-	// GetLocalBatch returns an encoded batch that this validator already holds, or nil.
-	GetLocalBatch func(hash protocol.Hash) []byte
+	// ReadLocalBatch returns the encoding of a batch that this validator already holds, or nil. LoadLocalBatch returns it parsed.
+	ReadLocalBatch func(hash protocol.Hash) []byte
+	LoadLocalBatch func(hash protocol.Hash) *protocol.Batch
 	// VerifyBlock checks the header and certificate of the block after the last applied one.
 	VerifyBlock func(block *protocol.CertifiedBlock) error
 	// ApplyBlock applies a verified block, given all its batches in manifest order.
 	ApplyBlock func(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error
+	// PrepareChild runs during the ApplyBlock of parent, and may do part of the next VerifyBlock and ApplyBlock. child is
+	// unverified, and batches are some of those in its manifest.
+	PrepareChild func(parent *protocol.Header, child *protocol.CertifiedBlock, batches []*protocol.Batch)
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -111,7 +116,12 @@ func (s *Syncer) performBlockAction(ctx context.Context, action Action) error {
 		}
 		config.Fetcher.handleEvent(BlockVerified{IsValid: err == nil})
 	case ApplyBlock:
+		var preparation sync.WaitGroup
+		if action.Child != nil {
+			preparation.Go(func() { config.PrepareChild(&action.Block.Header, action.Child, action.ChildBatches) })
+		}
 		height, err := action.Block.Header.Height, config.ApplyBlock(ctx, action.Block, action.Batches)
+		preparation.Wait()
 		if err != nil && config.GetHeight() < height {
 			return fmt.Errorf("apply block %d: %w", height, err)
 		}

@@ -75,14 +75,16 @@ func (r *replica) newConfig(fetcher *Fetcher) SyncerConfig {
 			}
 			return r.blocks[height-1], nil
 		},
-		ReadBatch:     func(_ uint64, hash protocol.Hash) ([]byte, error) { return r.batches[hash], nil },
-		GetLocalBatch: func(protocol.Hash) []byte { return nil },
+		ReadBatch:      func(_ uint64, hash protocol.Hash) ([]byte, error) { return r.batches[hash], nil },
+		ReadLocalBatch: func(protocol.Hash) []byte { return nil },
+		LoadLocalBatch: func(protocol.Hash) *protocol.Batch { return nil },
 		VerifyBlock: func(block *protocol.CertifiedBlock) error {
 			if height := r.height.Load(); height >= uint64(len(r.blocks)) || block.Header != r.blocks[height].Header {
 				return fmt.Errorf("block %d is not the certified successor of height %d", block.Header.Height, height)
 			}
 			return nil
 		},
+		PrepareChild: func(*protocol.Header, *protocol.CertifiedBlock, []*protocol.Batch) {},
 		ApplyBlock: func(_ context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
 			expected := r.blocks[block.Header.Height-1]
 			isListed := func(batch *protocol.Batch, hash protocol.Hash) bool { return batch.Hash == hash }
@@ -246,11 +248,11 @@ func TestLocalBatchesAreNotFetched(t *testing.T) {
 	history := newChain(t, []int{10, 10}, 40_000)
 	synctest.Test(t, func(t *testing.T) {
 		f := newSyncFixture(t, history, 3, wanConditions)
-		f.config.GetLocalBatch = func(hash protocol.Hash) []byte {
+		f.config.LoadLocalBatch = func(hash protocol.Hash) *protocol.Batch {
 			if hash == history.blocks[0].Manifest[0] {
-				return []byte("damaged")
+				hash = history.blocks[0].Manifest[1]
 			}
-			return history.batches[hash]
+			return require.Value(protocol.ParseBatch(f.config.Network, history.batches[hash]))
 		}
 		f.startSyncer(t).RaiseTarget(2)
 		f.waitUntilCaughtUp(t)
@@ -309,6 +311,35 @@ func FuzzDecodeBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if block, err := decodeBlock(testNetwork, 1, data); err == nil && !slices.Equal(codec.Encode(block), data) {
 			t.Error("accepted a block that is not in its canonical encoding")
+		}
+	})
+}
+
+func TestChildIsPreparedWhileItsParentIsApplied(t *testing.T) {
+	const blockCount, batchCount, stepTime = 10, 3, 5 * time.Second
+	history := newChain(t, slices.Repeat([]int{batchCount}, blockCount), 10_000)
+	synctest.Test(t, func(t *testing.T) {
+		f := newSyncFixture(t, history, 3, wanConditions)
+		applyBlock, preparedCounts := f.config.ApplyBlock, make([]atomic.Int64, blockCount+1)
+		f.config.ApplyBlock = func(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
+			time.Sleep(stepTime)
+			return applyBlock(ctx, block, batches)
+		}
+		f.config.PrepareChild = func(parent *protocol.Header, child *protocol.CertifiedBlock, batches []*protocol.Batch) {
+			if child.Header.Height != parent.Height+1 {
+				t.Errorf("the child of block %d has height %d", parent.Height, child.Header.Height)
+			}
+			preparedCounts[child.Header.Height].Add(int64(len(batches)))
+			time.Sleep(stepTime)
+		}
+		f.startSyncer(t).RaiseTarget(blockCount)
+		if time.Sleep((blockCount + 1) * stepTime); f.lagging.height.Load() != blockCount {
+			t.Errorf("the height is %d, expected %d", f.lagging.height.Load(), blockCount)
+		}
+		for height := 3; height <= blockCount; height++ {
+			if count := preparedCounts[height].Load(); count != batchCount {
+				t.Errorf("block %d was prepared with %d batches, expected %d", height, count, batchCount)
+			}
 		}
 	})
 }

@@ -20,6 +20,9 @@ const (
 	// typeHeightQuery and its answer typeHeight both carry their sender's stored height.
 	typeHeightQuery
 	typeHeight
+	// typeRepeatedRequest and typeRepeatedDelegation are answered only if their original, and any earlier repetition, was lost.
+	typeRepeatedRequest
+	typeRepeatedDelegation
 )
 
 const (
@@ -51,7 +54,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Uint32(c, &m.downloadID)
 	codec.Uint8(c, &m.requestIndex)
 	switch m.messageType {
-	case typeRequest, typeDelegation:
+	case typeRequest, typeDelegation, typeRepeatedRequest, typeRepeatedDelegation:
 		codec.Uint8(c, &m.kind)
 		codec.Bytes(c, "object key", &m.key, MaxKeyBytes)
 		codec.Bytes(c, "chunk mask", &m.data, maxMaskBytes)

@@ -2,8 +2,10 @@ package changelog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
@@ -119,4 +121,42 @@ func FuzzParseListing(f *testing.F) {
 			t.Errorf("listing %x is accepted", data)
 		}
 	})
+}
+
+func TestRecordsSpanChunksAtEveryOffset(t *testing.T) {
+	records := [][]byte{[]byte("first"), {}, []byte("a longer record"), {7}}
+	var stream []byte
+	recordEnds := []int{0}
+	for _, record := range records {
+		stream = append(binary.BigEndian.AppendUint32(stream, uint32(len(record))), record...)
+		recordEnds = append(recordEnds, len(stream))
+	}
+	for chunkBytes := 1; chunkBytes <= 12; chunkBytes++ {
+		for length := range len(stream) + 1 {
+			log, writer := openLog(memfs.New()), Writer{}
+			require.NoError(t, writer.AppendBytes(log, 1, stream[:length], chunkBytes, true))
+			reader, count := log.NewReader(Writer{}, writer.Prefix), 0
+			record, err := reader.ReadEncodedRecord()
+			for ; record != nil; record, err = reader.ReadEncodedRecord() {
+				if count++; !bytes.Equal(record, records[count-1]) || reader.GetOffset() != uint64(recordEnds[count]) {
+					t.Fatalf("with chunks of %d bytes, record %d is %q and ends at %d", chunkBytes, count-1, record, reader.GetOffset())
+				}
+			}
+			endIndex, isWhole := slices.BinarySearch(recordEnds, length)
+			if isWhole && (err != nil || count != endIndex) || !isWhole && (!errors.Is(err, store.ErrDamaged) || count != endIndex-1) {
+				t.Errorf("%d bytes in chunks of %d gave %d records and error %v", length, chunkBytes, count, err)
+			}
+		}
+	}
+}
+
+func TestRecordWithinAChunkIsNotCopied(t *testing.T) {
+	log, writer := openLog(memfs.New()), Writer{}
+	require.NoError(t, writer.AppendBytes(log, 1, []byte{0, 0, 0, 1, 7}, MaxChunkBytes, true))
+	reader := log.NewReader(Writer{}, writer.Prefix)
+	entry, chunk, err := reader.readChunk(0)
+	reader.readChunk = func(uint64) (*Entry, []byte, error) { return entry, chunk, err }
+	if record := require.Value(reader.ReadEncodedRecord()); &record[0] != &chunk[recordLengthBytes] {
+		t.Error("the record does not alias its chunk")
+	}
 }

@@ -143,30 +143,45 @@ func (r *Reader) ReadRecord(message codec.Message) (exists bool, err error) {
 
 // ReadEncodedRecord returns the next record, or nil after the last.
 func (r *Reader) ReadEncodedRecord() ([]byte, error) {
-	var end int
-	for {
-		if end = recordLengthBytes; len(r.buffer) >= end {
-			end += int(binary.BigEndian.Uint32(r.buffer))
-		}
-		if len(r.buffer) >= end {
-			break
-		}
+	header, err := r.readBytes(recordLengthBytes)
+	if err != nil || len(header) == 0 {
+		return nil, err
+	}
+	if len(header) < recordLengthBytes {
+		return nil, fmt.Errorf("%w: the stream ends after %d bytes of a record's length", store.ErrDamaged, len(header))
+	}
+	length := int(binary.BigEndian.Uint32(header))
+	record, err := r.readBytes(length)
+	if err != nil {
+		return nil, err
+	}
+	if len(record) < length {
+		return nil, fmt.Errorf("%w: the stream ends after %d bytes of a record of %d", store.ErrDamaged, len(record), length)
+	}
+	return record, nil
+}
+
+// readBytes returns fewer than length bytes only at the end of the stream. It copies them only if they span chunks.
+func (r *Reader) readBytes(length int) ([]byte, error) {
+	var joined []byte
+	for len(joined)+len(r.buffer) < length {
 		data, err := r.ReadChunk()
-		if err == nil && data == nil {
-			data, r.endTail = r.endTail, nil
-		}
-		if err == nil && data == nil && len(r.buffer) > 0 {
-			err = fmt.Errorf("%w: the stream ends after %d bytes of a record of %d", store.ErrDamaged, len(r.buffer), end)
-		}
-		if data == nil {
+		if err != nil {
 			return nil, err
 		}
-		if cap(r.buffer) < len(r.buffer)+len(data) {
-			r.buffer = slices.Grow(r.buffer, end+len(data))
+		if data == nil {
+			data, r.endTail = r.endTail, nil
 		}
-		r.buffer = append(r.buffer, data...)
+		if len(r.buffer) > 0 {
+			joined = append(slices.Grow(joined, length-len(joined)), r.buffer...)
+		}
+		if r.buffer = data; data == nil {
+			return joined, nil
+		}
 	}
-	record := slices.Clip(r.buffer[recordLengthBytes:end])
-	r.buffer = r.buffer[end:]
-	return record, nil
+	last := slices.Clip(r.buffer[:length-len(joined)])
+	if r.buffer = r.buffer[len(last):]; joined == nil {
+		return last, nil
+	}
+	return append(joined, last...), nil
 }

@@ -223,6 +223,8 @@ func (a *availability) recordAnswers(q *query, reply *AvailabilityReply) {
 			// It can send so many batches that a few answers would confirm some by chance.
 		case held.isConfirmed():
 			held.listableTime = min(held.listableTime, a.now)
+		case a.chain.awaitsResend(a.now, held.arrivalTime):
+			// A partition may have kept it from 40% of stake, which would all fetch it while its sender broadcasts it again.
 		case held.computeMargin() >= decisiveMargin:
 			held.listableTime = min(held.listableTime, a.now+a.repairTime)
 		}

@@ -14,8 +14,8 @@ const (
 	// minResumeRate is the least capacity after an overdue block, and minCapacity the least under congestion.
 	minResumeRate, minCapacity = 1 << 20, 256 << 10
 
-	// A severity of 1 is a queue of queueTarget, or a loss of toleratedLoss above the baseline one.
-	queueTarget, toleratedLoss = 400 * time.Millisecond, 0.05
+	// A severity of 1 is a queue of queueTarget, or a loss of toleratedLoss above the baseline one, which the parity covers.
+	queueTarget, toleratedLoss = 400 * time.Millisecond, lowJitterSurplus
 	// The gain falls from maxGain with the severity, and is 1 at a severity of 1.
 	maxGain, minGain = 1.4, 0.7
 	// Loss and the quorum delay describe what was sent a second ago, so they count up to maxLaggingSeverity only.
@@ -58,6 +58,8 @@ type capacity struct {
 	// peakLoad is the highest recent load, and congestedLoad is what that was when the latest congestion began.
 	peakLoad, congestedLoad float64
 	updateTime              time.Duration
+	// sampledLoad trails the load by two acknowledgment intervals, so the quorum delays describe it.
+	sampledLoad float64
 	// highLoadTime is when the load was last high enough to cause loss.
 	highLoadTime time.Duration
 
@@ -208,7 +210,7 @@ func (c *capacity) measurePathLoss() {
 	if min(c.bytesPerSecond, c.getLoad()/max(c.deliveryRatio, minDeliveryRatio)) > lowLoad {
 		c.highLoadTime = c.now
 	}
-	hasChanged := math.Abs(c.getBaselineDeliveryRatio()-c.deliveryRatio) > toleratedLoss
+	hasChanged := math.Abs(c.getBaselineDeliveryRatio()-c.deliveryRatio) > toleratedLoss/2
 	if hasChanged && c.hasBacklog && c.now-c.highLoadTime > lossLag && !c.chain.isBlockOverdue(c.now) {
 		for range recentBlockCount {
 			c.baselineDeliveryRatios.Add(c.deliveryRatio)
@@ -221,6 +223,7 @@ func (c *capacity) measurePathLoss() {
 func (c *capacity) updateRate(latest congestion) {
 	elapsedSeconds := (c.now - c.updateTime).Seconds()
 	c.peakLoad = max(c.peakLoad*math.Pow(peakLoadDecay, elapsedSeconds), c.getLoad())
+	c.sampledLoad += (c.getLoad() - c.sampledLoad) * min(elapsedSeconds/(2*c.computeAcknowledgmentInterval()).Seconds(), 1)
 	c.congestion, c.updateTime = latest, c.now
 	c.measurePathLoss()
 	if c.chain.isBlockOverdue(c.now) {
@@ -263,6 +266,8 @@ func (c *capacity) raiseRate(gain, severity float64) {
 	case baselineTime < congestionMemory:
 		target = min(target, c.congestedLoad*(initialProbeShare+probeAcceleration*baselineTime.Seconds()*baselineTime.Seconds()))
 	case c.chain.isRecovering(c.now):
+		// Among thousands of validators, the load would otherwise exceed the links before most senders have a sample.
+		target = gain * min(load, c.sampledLoad)
 		if severity < 0.5 {
 			target = max(target, min(drainGain*load, c.computeSafeRate()))
 		}

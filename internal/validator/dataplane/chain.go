@@ -15,6 +15,8 @@ const (
 	overdueMargin = time.Second
 	// maxDeferredBlocks bounds the overdue blocks that a deferral waits for. A halt is one overdue block.
 	maxDeferredBlocks = 3
+	// A drain lasts at most maxDrainFactor times as long as its block was overdue, because a sender can state a false backlog.
+	maxDrainFactor = 3
 	// With BlockApplied.HasTimedTurns, a turn has the rounds that are scheduled in turnDuration.
 	turnDuration = time.Second
 )
@@ -31,8 +33,10 @@ type chain struct {
 	lastBlockTime   time.Duration
 	// resumeTimes has when the latest overdue blocks were certified, newest first.
 	resumeTimes [maxDeferredBlocks]time.Duration
-	// drainEnd is as long after each overdue block as that was overdue.
-	drainEnd        time.Duration
+	// resendEnd is when the senders have had time to repeat the broadcasts that an overdue block interrupted. The drain of
+	// its backlog lasts until drainEnd, which is at most maxDrainEnd.
+	resendEnd, drainEnd, maxDrainEnd time.Duration
+
 	blockByteCounts percentile.Window[int]
 	roundDurations  percentile.Window[time.Duration]
 	// proposers has that of the first block of each turn, from the current one back.
@@ -61,7 +65,11 @@ func (c *chain) recordCertificate(now time.Duration, height uint64) {
 		return
 	}
 	if c.isBlockOverdue(now) {
-		c.drainEnd = max(c.drainEnd, now+now-c.getOverdueTime())
+		overdueDuration := now - c.getOverdueTime()
+		c.drainEnd = max(c.drainEnd, now+min(overdueDuration, maxAssemblyLifetime))
+		c.maxDrainEnd = max(c.maxDrainEnd, now+maxDrainFactor*overdueDuration)
+		// Before lossTimeout no sender repeats a broadcast, and its holders still serve repairs.
+		c.resendEnd = max(c.resendEnd, now+min(overdueDuration-lossTimeout, maxAssemblyLifetime))
 		copy(c.resumeTimes[1:], c.resumeTimes[:])
 		c.resumeTimes[0] = now
 	}
@@ -112,7 +120,19 @@ func (c *chain) computeSendingTime(now, startTime time.Duration) time.Duration {
 	return now - max(startTime, c.resumeTimes[0])
 }
 
-// isRecovering reports an overdue block, or the time that its backlog may need.
+// awaitsResend reports that an overdue block has followed arrivalTime, and that the senders may still repeat the broadcasts of that time.
+func (c *chain) awaitsResend(now, arrivalTime time.Duration) bool {
+	return c.isBlockOverdue(now) || arrivalTime < c.resumeTimes[0] && now < c.resendEnd
+}
+
+// extendDrain follows evidence that the network has a backlog.
+func (c *chain) extendDrain(now time.Duration) {
+	if now < c.drainEnd {
+		c.drainEnd = max(c.drainEnd, min(now+activityLifetime, c.maxDrainEnd))
+	}
+}
+
+// isRecovering reports an overdue block, or the drain of its backlog.
 func (c *chain) isRecovering(now time.Duration) bool {
 	return c.isBlockOverdue(now) || now < c.drainEnd
 }

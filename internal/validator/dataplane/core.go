@@ -196,6 +196,8 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 		c.reception.handleRepairRequest(sender, message)
 	case *Forward:
 		c.handleForward(sender, message)
+	case *DelayNotice:
+		c.forwarder.delays.recordDelay(sender, time.Duration(message.DelayMillis)*time.Millisecond)
 	case *Probe:
 		c.handleProbe(sender, message)
 	case *Acknowledgment:

@@ -30,6 +30,11 @@ func (s *cpuShortage) recordTimerDelay(delay time.Duration) {
 	}
 }
 
+// getTimerDelay returns the lateness that a quarter of the timers exceed, or 0 while the CPU is not contended.
+func (s *cpuShortage) getTimerDelay() time.Duration {
+	return scaleDuration(slowdownUnit, s.extraSlowdown)
+}
+
 // stretchTimeout returns timeout, or more while the CPU is contended.
 func (s *cpuShortage) stretchTimeout(timeout time.Duration) time.Duration {
 	return timeout + scaleDuration(timeout, s.extraSlowdown)

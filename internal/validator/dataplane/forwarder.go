@@ -37,10 +37,13 @@ type forwarder struct {
 	submitted meter
 	isFilling bool
 	window    forwardWindow
+	// timeout is that of the latest takeOverdue.
+	timeout time.Duration
 	// forwarded is in send order. An element whose submission is no longer forwarded is dropped lazily.
 	forwarded []forward
 	// failed have missed a deadline, and get no more forwards while another batcher is left.
 	failed []*peer
+	delays batcherDelays
 
 	outgoing      []outgoingForward
 	lastFlushTime time.Duration
@@ -67,7 +70,9 @@ type outgoingForward struct {
 }
 
 func newForwarder(e *environment) *forwarder {
-	return &forwarder{environment: e, window: forwardWindow{environment: e, sizeBytes: maxForwardWindowBytes}, lastFlushTime: distantPast}
+	return &forwarder{
+		environment: e, timeout: never, window: forwardWindow{environment: e, sizeBytes: maxForwardWindowBytes}, delays: batcherDelays{environment: e}, lastFlushTime: distantPast,
+	}
 }
 
 // fillsBatches reports a rate of submissions at which this validator batches them itself, or a backlog that such a rate has
@@ -91,7 +96,7 @@ func (f *forwarder) hasAttemptsLeft(s *submission) bool {
 // selectBatcher returns the first batcher that has not failed, and prefers one that isUsable accepts. It may be this validator.
 func (f *forwarder) selectBatcher(isUsable func(*peer) bool) *peer {
 	var candidates []*peer
-	for _, id := range f.chain.listBatchers() {
+	for _, id := range f.delays.listBatchers() {
 		if batcher := f.findPeer(id); batcher != nil && !slices.Contains(f.failed, batcher) {
 			candidates = append(candidates, batcher)
 		}
@@ -147,6 +152,7 @@ func (f *forwarder) flush(jitter time.Duration) {
 // takeOverdue returns the submissions that have missed their deadline, which is timeout for a first attempt. It adds the
 // later ones of the same batcher, which would miss theirs too. A forward that takes over usualTime shrinks the window.
 func (f *forwarder) takeOverdue(timeout, usualTime time.Duration) (overdue []*submission) {
+	f.timeout = timeout
 	f.failed = slices.DeleteFunc(f.failed, func(batcher *peer) bool { return !f.chain.isBatcher(batcher.id) })
 	f.window.shrinkIfOverdue()
 	f.forwarded = slices.DeleteFunc(f.forwarded, func(sent forward) bool {

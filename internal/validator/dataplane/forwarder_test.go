@@ -119,3 +119,21 @@ func TestDeadlineOfAForwardFollowsASpreadAboveTheBaseDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueBehindDeadBatchersIsBatchedWithinTheAttemptsOfOneTransaction(t *testing.T) {
+	c := newTestCore(128, 1)
+	c.freeWorkerCount = 1
+	for proposer := range protocol.ValidatorID(3) {
+		c.applyTestBlock(1 + proposer)
+	}
+	c.forwarder.window.sizeBytes = 0 // Earlier misses have closed it.
+	for fingerprint := range uint64(20) {
+		c.handleSubmission(newTestTransaction(fingerprint, 1, 500))
+	}
+	c.maintainRouting()
+	limit := otherFirmAttemptCount * c.forwarder.timeout
+	c.runMaintenance(limit, true, func() { c.chain.lastBlockTime = c.now })
+	if c.getCutTime() == never {
+		t.Errorf("after %v and %d forwards the queue still waits for the forward window, expected a batch", limit, c.counters.ForwardedTransactions)
+	}
+}

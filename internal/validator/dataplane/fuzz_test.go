@@ -38,6 +38,7 @@ func FuzzHandleMessages(f *testing.F) {
 		&dataplane.BatchNotice{Hash: describeBatch([]byte{1}).Hash, IsHeld: true},
 		&dataplane.Heartbeat{},
 		&dataplane.Unsubscribe{},
+		&dataplane.DelayNotice{DelayMillis: 80},
 	} {
 		f.Add(appendRecord(nil, batcherID, message))
 		records = appendRecord(records, batcherID, message)

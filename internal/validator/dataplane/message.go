@@ -26,6 +26,7 @@ const (
 	KindUnsubscribe       Kind = 0x2a
 	KindAvailabilityQuery Kind = 0x2d
 	KindAvailabilityReply Kind = 0x2e
+	KindDelayNotice       Kind = 0x2f
 )
 
 // These limits keep a message within one datagram.
@@ -80,6 +81,9 @@ type AvailabilityReply struct {
 // Unsubscribe starts or renews a lease during which the sender gets no shards, or ends it.
 type Unsubscribe struct{ IsEnded bool }
 
+// DelayNotice states how long a batcher or a substitute waits for the CPU.
+type DelayNotice struct{ DelayMillis uint16 }
+
 func (m *ShardMessage) getKind() Kind    { return m.Kind }
 func (*RepairRequest) getKind() Kind     { return KindRepairRequest }
 func (*Forward) getKind() Kind           { return KindForward }
@@ -88,6 +92,7 @@ func (*Acknowledgment) getKind() Kind    { return KindAcknowledgment }
 func (*Unsubscribe) getKind() Kind       { return KindUnsubscribe }
 func (*AvailabilityQuery) getKind() Kind { return KindAvailabilityQuery }
 func (*AvailabilityReply) getKind() Kind { return KindAvailabilityReply }
+func (*DelayNotice) getKind() Kind       { return KindDelayNotice }
 
 // Report is the Metadata of each shard.
 type Report struct {
@@ -168,6 +173,8 @@ func codeMessage(c *codec.Coder, message Message, parse TransactionParser) {
 		m.Code(c)
 	case *Unsubscribe:
 		c.Bool(&m.IsEnded)
+	case *DelayNotice:
+		codec.Uint16(c, &m.DelayMillis)
 	case *AvailabilityQuery:
 		codec.Uint32(c, &m.Nonce)
 		codeHashPrefixes(c, &m.HashPrefixes)
@@ -222,6 +229,8 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		message = new(AvailabilityQuery)
 	case KindAvailabilityReply:
 		message = new(AvailabilityReply)
+	case KindDelayNotice:
+		message = new(DelayNotice)
 	default:
 		return nil, fmt.Errorf("message has unknown kind %#x", data[0])
 	}

@@ -9,6 +9,10 @@ import (
 
 const maxReassignments = 2
 
+// A second copy of each assignment adds one shard in len(current) to what a validator receives, so it needs
+// minCopyingValidators. From copySurplus of parity on, the jitter is high and the bandwidth is spare.
+const minCopyingValidators, copySurplus = 32, (lowJitterSurplus + highJitterSurplus) / 2
+
 // outbound tracks which shards of this validator's own broadcast came back from their relays.
 type outbound struct {
 	flight *flight
@@ -46,6 +50,18 @@ func (r *reception) sendCodeword(codeword Codeword, f *flight) {
 		r.assignShard(a, KindReassigned, index, relay)
 	}
 	r.counters.SentBatches++
+}
+
+// copyAssignments follows sendCodeword. A relay passes on the earlier of two copies, which cuts the jitter of the first hop.
+func (r *reception) copyAssignments(codeword Codeword, parity Parity) {
+	if parity.Surplus < copySurplus || len(r.current) < minCopyingValidators || r.chain.head.RoundInterval >= turnDuration {
+		return
+	}
+	for index, relay := range r.byID[codeword.GetShard(0).ID].outbound.firstRelays {
+		if relay != r.self {
+			r.sendMessage(relay, &ShardMessage{Kind: KindAssigned, Shard: codeword.GetShard(index)})
+		}
+	}
 }
 
 func (r *reception) assignShard(a *assembly, kind Kind, index int, relay *peer) {

@@ -70,7 +70,7 @@ func (t *pulls) close(p *pull) {
 
 // advance expedites the broadcast of a required batch, or fetches the batch.
 func (t *pulls) advance(p *pull) {
-	if wait := t.reception.expedite(GetHashPrefix(p.hash)); p.isFetching || p.isValidating || t.now-p.startTime < wait {
+	if wait := t.reception.expediteBroadcast(GetHashPrefix(p.hash)); p.isFetching || p.isValidating || t.now-p.startTime < wait {
 		return
 	}
 	if p.fetchTime == never {

@@ -314,15 +314,15 @@ func (r *reception) computeSiteDelay(hashPrefix uint64) time.Duration {
 	return time.Duration(r.sites.countRequestRounds(hashPrefix)) * (r.stretchTimeout(r.capacity.getBaseDelay()) + r.computeQueueMargin())
 }
 
-// expedite gives the broadcast of a required batch repair without delay, or the next free worker. It returns how long
+// expediteBroadcast gives the broadcast of a required batch repair without delay, or the next free worker. It returns how long
 // after the requirement that broadcast is still likely to be faster than a fetch.
-func (r *reception) expedite(hashPrefix uint64) time.Duration {
+func (r *reception) expediteBroadcast(hashPrefix uint64) time.Duration {
 	a := r.unfinished[hashPrefix]
 	switch {
 	case a == nil:
 		return 0
 	case a.state == stateValidating:
-		r.validation.expedite(a.job)
+		r.validation.expediteJob(a.job)
 		return never
 	}
 	// A proposal takes one hop and a batch two, so the last shards are often still on their way.

@@ -49,7 +49,7 @@ func TestClaimOfAnothersHashPrefixDoesNotDelayARequiredBatch(t *testing.T) {
 	c := newTestCore(8, 2)
 	honest := c.reception.byID[c.receiveTestShards(2, 1, erasure.CountDataShards(maxBatchBytes))]
 	c.receiveTestShards(4, 1, 1)
-	if c.reception.expedite(1); !c.validation.hasRequired() || c.validation.pop() != honest.job {
+	if c.reception.expediteBroadcast(1); !c.validation.hasRequired() || c.validation.pop() != honest.job {
 		t.Error("the complete broadcast does not get the next worker")
 	}
 }
@@ -212,5 +212,25 @@ func TestHolderServesARepairForAsLongAsALackingValidatorRequestsIt(t *testing.T)
 	}
 	if holder.reception.byID[id] != nil {
 		t.Errorf("the holder remembers the broadcast after %v, expected its retirement", holder.now)
+	}
+}
+
+// A round waits for a required batch, which usually lacks only a few shards.
+func TestRepairOfARequiredBatchDoesNotBackOff(t *testing.T) {
+	measureLongestGap := func(isRequired bool) (longestGap time.Duration) {
+		c := newTestCore(8, 2)
+		a := c.reception.byID[c.receiveTestShards(2, 1, erasure.CountDataShards(maxBatchBytes)-1)]
+		if isRequired {
+			c.reception.expediteBroadcast(1)
+		}
+		c.runMaintenance(maxAssemblyLifetime-time.Second, false, func() {
+			if a.repairCount > 0 {
+				longestGap = max(longestGap, c.now-a.lastRepairTime)
+			}
+		})
+		return longestGap
+	}
+	if required, other := measureLongestGap(true), measureLongestGap(false); required == 0 || required > initialBaseDelay || other < 2*initialBaseDelay {
+		t.Errorf("requests were up to %v apart for a required batch and %v for another, expected at most %v and at least twice that", required, other, initialBaseDelay)
 	}
 }

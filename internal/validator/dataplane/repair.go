@@ -66,13 +66,17 @@ func (r *reception) sendRepair(to *peer, a *assembly, index int) {
 }
 
 // requestRepair pulls the missing data shards of an overdue broadcast from two peers that sent some of it. It asks
-// only for what was lost, with exponential backoff, so the receiver still gets about one copy.
+// only for what was lost, so the receiver still gets about one copy. It backs off unless a proposal waits for the batch.
 func (r *reception) requestRepair(a *assembly) {
 	if len(a.origins) == 0 || r.now < r.computeRepairTime(a) {
 		return
 	}
 	// A request and its reply take two of the base delay's three hops.
-	if r.now-a.lastRepairTime < r.stretchTimeout(max(r.conditions.computeRepairDelay(), r.capacity.getBaseDelay()*2/3))<<a.repairCount/2 {
+	interval := r.stretchTimeout(max(r.conditions.computeRepairDelay(), r.capacity.getBaseDelay()*2/3))
+	if !a.isRequired {
+		interval = interval << a.repairCount / 2
+	}
+	if r.now-a.lastRepairTime < interval {
 		return
 	}
 	first, second := a.origins[r.random.IntN(len(a.origins))].relay, a.origins[r.random.IntN(len(a.origins))].relay

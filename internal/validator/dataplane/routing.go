@@ -88,13 +88,23 @@ func (c *Core) routeQueue() {
 	batcher := c.forwarder.selectBatcher(c.isUsableBatcher)
 	for !c.queue.isEmpty() {
 		s := c.submissions.find(c.queue.peekTransaction().Fingerprint)
-		c.isSender = batcher == c.self || !c.forwarder.hasAttemptsLeft(s)
-		if c.isSender || !c.forwarder.window.reserveBytes(s.ByteCount) {
+		hasAttemptsLeft := c.forwarder.hasAttemptsLeft(s)
+		if batcher == c.self || !hasAttemptsLeft || !c.forwarder.window.reserveBytes(s.ByteCount) {
+			// Dead batchers close the window too, and the attempts of a long queue would then follow each other.
+			isOverdue := !c.isCongested() && c.chain.computeSendingTime(c.now, s.acceptTime) > c.forwarder.timeout
+			c.isSender = batcher == c.self || (!hasAttemptsLeft || isOverdue) && !c.mustAwaitBlock(s)
 			return
 		}
 		c.queue.popTransaction()
 		c.forwarder.forwardSubmission(s, batcher)
 	}
+}
+
+// mustAwaitBlock reports that no block has followed the first deadline of s, so a halt may have begun. Every validator's
+// forwards then miss their deadlines, and in a large network the small batches of all of them would fill a proposal.
+func (c *Core) mustAwaitBlock(s *submission) bool {
+	mayBeHalted := c.chain.lastBlockTime <= s.acceptTime+c.capacity.getTargetDelay() && c.now-s.acceptTime < lossTimeout
+	return mayBeHalted && len(c.current) > c.computeProposalLimits().BatchCount
 }
 
 func (c *Core) countFirmBytes(firm protocol.FirmID) int {
@@ -108,7 +118,7 @@ func (c *Core) isUsableBatcher(batcher *peer) bool {
 // handleForward drops a duplicate, which is where the copies that clients' retries make end. Only a recent proposer
 // takes forwards, or one faulty validator could make all others send small batches.
 func (c *Core) handleForward(sender *peer, forward *Forward) {
-	if !c.canSend() || !c.chain.isBatcher(c.self.id) {
+	if !c.canSend() || !c.forwarder.delays.takesForwards() {
 		return
 	}
 	for _, transaction := range forward.Transactions {
@@ -125,6 +135,7 @@ func (c *Core) handleForward(sender *peer, forward *Forward) {
 }
 
 func (c *Core) maintainRouting() {
+	c.forwarder.delays.maintainRole(c.getTimerDelay() + c.validation.getLongestWait(c.now))
 	// A forward takes three hops and a batch interval. The batcher drops one that would come too late.
 	baseDelay := c.stretchTimeout(c.capacity.getBaseDelay())
 	if !c.chain.isRecovering(c.now) {

@@ -5,24 +5,40 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/fairqueue"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // minOverdueAge is the least time for which a batch is listable here before every honest proposer lists it.
 const minOverdueAge = 1500 * time.Millisecond
 
-// maxManifestCopies bounds a proposal's batches times the validators, because its proposer sends each of them the
-// manifest. That is 10 MB, and a larger one misses the committee's step.
+// maxManifestCopies bounds a proposal's batches times the copies of its manifest that the proposer sends.
+// That is 10 MB, and a larger one misses the committee's step.
 const maxManifestCopies = 320_000
+
+// maxSiteManifestLength leaves 2 KiB for the rest of a proposal that goes through sites.
+const maxSiteManifestLength = (transport.MaxSiteMessageBytes - 2<<10) / len(protocol.Hash{})
 
 // maxBatchEntries bounds the entries of a batch, each of which takes at least 45 bytes.
 const maxBatchEntries = protocol.MaxBatchBytes / 45
 
-// computeProposalLimits returns the limits that an honest proposer keeps.
-func (c *Core) computeProposalLimits() BlockLimits {
+// computeProposalLimits returns the limits that every honest proposer may reach.
+func (c *Core) computeProposalLimits() BlockLimits { return c.computeLimitsForCopies(len(c.current)) }
+
+func (c *Core) computeLimitsForCopies(copyCount int) BlockLimits {
 	limits := c.chain.head.NextLimits
-	limits.BatchCount = min(limits.BatchCount, maxManifestCopies/max(len(c.current), 1))
+	limits.BatchCount = min(limits.BatchCount, maxManifestCopies/max(copyCount, 1))
 	return limits
+}
+
+// countManifestCopies returns the number of sites during a round's first attempt, which is over once its block is overdue. It returns
+// at least half of the validator count, because a later attempt may send the same manifest to each validator, and at least the count
+// that gives maxSiteManifestLength, because the first attempt does so with a longer one.
+func (c *Core) countManifestCopies(now time.Duration) int {
+	if c.chain.isBlockOverdue(now) {
+		return len(c.current)
+	}
+	return min(max(c.sites.router.CountSites(), len(c.current)/2, maxManifestCopies/maxSiteManifestLength), len(c.current))
 }
 
 // listCandidates returns the listable batches that are in none of manifests, in arrival order.
@@ -38,7 +54,7 @@ func (c *Core) HasMissedBatches(now time.Duration) bool { return now < c.subscri
 // of the proposal's ancestors that may not be applied. If the batches exceed the block limits, their
 // senders' firms share the block by weight.
 func (c *Core) SelectBatches(now time.Duration, ancestors ...protocol.Manifest) (manifest protocol.Manifest) {
-	candidates, limits := c.listCandidates(now, ancestors), c.computeProposalLimits()
+	candidates, limits := c.listCandidates(now, ancestors), c.computeLimitsForCopies(c.countManifestCopies(now))
 	isSelected := make(map[*heldBatch]bool)
 	var total blockUsage
 	for _, held := range c.sortByPriority(candidates, limits) {

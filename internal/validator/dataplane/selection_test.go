@@ -2,9 +2,13 @@ package dataplane
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
+	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 func TestProposalListsFewerBatchesAmongMoreValidators(t *testing.T) {
@@ -22,6 +26,56 @@ func TestProposalListsFewerBatchesAmongMoreValidators(t *testing.T) {
 		// The censorship rule must accept what an honest proposer omits.
 		if isFull := c.isBlockFull(manifest); isFull != (expected <= heldCount) {
 			t.Errorf("among %d validators isBlockFull is %t", validatorCount, isFull)
+		}
+	}
+}
+
+func TestFirstAttemptThroughSitesListsUpToTwiceTheBatches(t *testing.T) {
+	for _, test := range []struct {
+		siteSize  int
+		isOverdue bool
+		expected  int
+	}{{1, false, 160}, {10, false, 320}, {10, true, 160}} {
+		c, sites := newTestCore(2000, 10), SitesChanged{Site: "0"}
+		for id := 1; id < 2000; id++ {
+			sites.Peers = append(sites.Peers, SitePeer{ID: protocol.ValidatorID(id), Site: strconv.Itoa(id / test.siteSize)})
+		}
+		c.Handle(c.now, sites)
+		for range 400 {
+			c.holdTestBatch(10)
+		}
+		if test.isOverdue {
+			c.now = c.chain.getOverdueTime() + 1
+		}
+		manifest := c.SelectBatches(c.now)
+		if len(manifest) != test.expected {
+			t.Errorf("the manifest has %d batches for %+v", len(manifest), test)
+		}
+		// The proposer may know of fewer sites than this validator.
+		if !c.isBlockFull(manifest[:min(len(manifest), 160)]) {
+			t.Errorf("a block of 160 batches is not full for %+v", test)
+		}
+	}
+}
+
+// The transport sends a longer proposal to each validator, so the sites would not lower its copies.
+func TestManifestAboveTheDirectBoundFitsASiteEnvelope(t *testing.T) {
+	for _, validatorCount := range []int{400, 700, 1000, 2000} {
+		c, sites := newTestCore(validatorCount, 10), SitesChanged{Site: "0"}
+		for id := 1; id < validatorCount; id++ {
+			sites.Peers = append(sites.Peers, SitePeer{ID: protocol.ValidatorID(id), Site: strconv.Itoa(id / 10)})
+		}
+		c.Handle(c.now, sites)
+		for range 1000 {
+			c.holdTestBatch(10)
+		}
+		block := protocol.Block{Header: protocol.Header{Version: protocol.GetLatestVersion()}, Manifest: c.SelectBatches(c.now)}
+		byteCount := len(codec.Encode(&consensus.Proposal{Body: consensus.Body{Block: block}}))
+		if copyCount := len(block.Manifest) * validatorCount; copyCount > maxManifestCopies && byteCount >= transport.MaxSiteMessageBytes {
+			t.Errorf("a proposal of %d batches and %d bytes goes directly to %d validators", len(block.Manifest), byteCount, validatorCount)
+		}
+		if !c.isBlockFull(block.Manifest) {
+			t.Errorf("among %d validators a manifest of %d batches is not full", validatorCount, len(block.Manifest))
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (c *Core) CheckDelivery() error {
 		return fmt.Errorf("%w: it is not in the current epoch's snapshot", ErrCannotDeliver)
 	case c.subscriptions.isLagging:
 		return fmt.Errorf("%w: it is %d blocks behind", ErrCannotDeliver, c.subscriptions.lagBlockCount)
-	case c.window.isUnheard():
+	case c.window.isOutboundIsolated():
 		return fmt.Errorf("%w: it receives blocks, but no quorum acknowledges its batches", ErrCannotDeliver)
 	}
 	return nil
@@ -108,14 +108,16 @@ func (c *Core) getCutTime() time.Duration {
 	return cutTime
 }
 
-// computeBatchBytes returns the size at which a proposal can list the batches of a round, with a margin for smaller ones.
+// computeBatchBytes returns the size at which a proposal can list the batches of a round. The margin covers
+// smaller batches and a late round, and the size follows the rounds once most are later than that.
 func (c *Core) computeBatchBytes() int {
 	const margin = 1.5
-	roundBytes, leastBytes := c.capacity.getLoad()*c.chain.head.RoundInterval.Seconds(), minBatchBytes
+	roundDuration := max(scaleDuration(c.chain.head.RoundInterval, margin), c.chain.roundDurations.Get(50))
+	roundBytes, leastBytes := c.capacity.getLoad()*roundDuration.Seconds(), minBatchBytes
 	if c.chain.head.RoundInterval <= 2*c.computeFillTime() {
 		leastBytes /= 2 // Filling minBatchBytes could take most of a round.
 	}
-	return min(max(int(margin*roundBytes)/max(c.computeProposalLimits().BatchCount, 1), leastBytes), maxBatchBytes)
+	return min(max(int(roundBytes)/max(c.computeProposalLimits().BatchCount, 1), leastBytes), maxBatchBytes)
 }
 
 func (c *Core) computeBacklogBatchBytes() int {
@@ -201,6 +203,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 		}
 		c.window.refundFlight(job.flight, 1-float64(event.Batch.ByteCount)/float64(job.byteCount))
 		c.reception.sendCodeword(event.Codeword, job.flight)
+		c.reception.copyAssignments(event.Codeword, job.Parity)
 		c.insertBatch(event.Batch, c.self, true, listableTime)
 		c.window.startFlight(job.flight, prefix)
 		c.handleAcknowledgment(c.self, []uint64{prefix})

@@ -77,6 +77,19 @@ func TestBatchesGrowUntilAProposalCanListThoseOfARound(t *testing.T) {
 	}
 }
 
+// With the size for rounds on schedule, every block of late rounds would be full, at a fraction of the load.
+func TestBatchesGrowWhileRoundsAreLate(t *testing.T) {
+	const roundDuration, load = time.Second, 12e6
+	c := newTestCore(2000, 10)
+	c.chain.head.RoundInterval = 250 * time.Millisecond
+	for height := range uint64(recentBlockCount) {
+		c.Handle(c.now+roundDuration, BlockCertified{Height: height + 1})
+	}
+	c.capacity.load.add(c.now, 0)
+	c.capacity.load.perSecond = load
+	requireNear(t, "the bytes of a full block", float64(c.computeBatchBytes()*c.computeProposalLimits().BatchCount), load*roundDuration.Seconds())
+}
+
 func TestSendersResumeAtTheirPhaseAfterAnOverdueBlock(t *testing.T) {
 	var delays []time.Duration
 	for _, phase := range []float64{0.25, 0.75} {

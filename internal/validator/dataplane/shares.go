@@ -113,6 +113,7 @@ func (s *shares) removeIdleSenders() {
 	})
 	if backlogRate > minBacklogShare*totalRate || backlogRate > 0 && s.chain.isRecovering(s.now) {
 		s.sharedBacklogTime = s.now
+		s.chain.extendDrain(s.now)
 	}
 }
 

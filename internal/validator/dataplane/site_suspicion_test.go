@@ -60,3 +60,23 @@ func TestSuspectThatASiblingHasListedIsPublishedOnlyIfItStaysSilent(t *testing.T
 		t.Errorf("after 5 s it sent %d lists, expected 1", count)
 	}
 }
+
+func TestSiteThatIsShortOfCPUTimeGetsNoCopiesAndStillOmitsADeadMember(t *testing.T) {
+	t.Parallel()
+	n := newSiteNetwork(nil)
+	n.timerDelay = 10 * time.Millisecond
+	delayPass := func(p *sitePacket) bool {
+		if _, isShard := p.message.(*dataplane.ShardMessage); isShard && p.delay == lanDelay {
+			p.delay += 250 * time.Millisecond
+		}
+		return true
+	}
+	n.advanceTime(time.Second)
+	n.filter = delayPass
+	n.advanceTime(2 * time.Second)
+	n.requireDelivery(t, 1)
+
+	n.filter = func(p *sitePacket) bool { return p.from != faultyID && delayPass(p) }
+	n.advanceTime(2 * time.Second)
+	n.requireDelivery(t, 1, faultyID)
+}

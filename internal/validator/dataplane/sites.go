@@ -215,7 +215,12 @@ func (s *sites) sendSiteNotices() {
 	s.heartbeatTime = s.now
 	s.notifySiblings(new(Heartbeat))
 	s.router.UpdateOwnSite(s.now)
-	s.suspects = s.monitor.ListSuspects(s.now, s.router.ListOwnSources(), s.stretchTimeout(site.SilenceTimeout))
+	var compared []protocol.ValidatorID
+	// A validator that waits for the CPU cannot tell whose shards are late, and copies would lengthen that wait.
+	if !s.contention.IsContended() {
+		compared = s.router.ListOwnSources()
+	}
+	s.suspects = s.monitor.ListSuspects(s.now, compared, s.stretchTimeout(site.SilenceTimeout))
 	selected := s.publisher.SelectSuspects(s.now, s.suspects, s.router.ListOwnDistributors(), len(s.current))
 	if s.publisher.ShouldPublish(s.now, selected, len(s.current)) {
 		list := &SuspectList{Sequence: s.getClockSequence(), Suspects: selected}

@@ -46,9 +46,11 @@ type sitePacket struct {
 // siteNetwork runs Cores in steps of a millisecond. Unless allowsRepair, a batch arrives only by the broadcast.
 type siteNetwork struct {
 	now, loadStart time.Duration
-	cores          []*dataplane.Core
-	inTransit      map[time.Duration][]sitePacket
-	allowsRepair   bool
+	// timerDelay is the lateness that each Tick reports.
+	timerDelay   time.Duration
+	cores        []*dataplane.Core
+	inTransit    map[time.Duration][]sitePacket
+	allowsRepair bool
 	// fetches has the FetchBatch actions of each validator.
 	fetches [siteValidatorCount][]dataplane.FetchBatch
 	// filter may change a packet, and drops it by returning false.
@@ -169,7 +171,7 @@ func (n *siteNetwork) advanceTime(duration time.Duration) {
 		delete(n.inTransit, n.now)
 		for id, core := range n.cores {
 			if core.GetDeadline() <= n.now {
-				n.handleEvent(protocol.ValidatorID(id), dataplane.Tick{})
+				n.handleEvent(protocol.ValidatorID(id), dataplane.Tick{Delay: n.timerDelay})
 			}
 		}
 	}

@@ -52,7 +52,7 @@ func (v *validationQueue) cancel(job *ValidateBatch) bool {
 	return index >= 0 || v.remove(job)
 }
 
-func (v *validationQueue) expedite(job *ValidateBatch) {
+func (v *validationQueue) expediteJob(job *ValidateBatch) {
 	if v.remove(job) {
 		v.pushRequired(job)
 	}

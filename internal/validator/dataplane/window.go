@@ -53,6 +53,8 @@ type window struct {
 
 	// acknowledgedRate is the senderRate of the latest sample.
 	acknowledgedRate float64
+	// overtakingTime is the highest sendTime of a sample outside a drain, in which a loss does show a full link.
+	overtakingTime time.Duration
 
 	// responders have acknowledged anything since quorumTime.
 	responders                             stakeSet
@@ -64,7 +66,7 @@ type window struct {
 func newWindow(e *environment, c *capacity) *window {
 	return &window{
 		environment: e, capacity: c, byPrefix: make(map[uint64]*flight), rate: minCapacity,
-		quorumTime: distantPast, requestTime: distantPast, silenceStart: never,
+		overtakingTime: distantPast, quorumTime: distantPast, requestTime: distantPast, silenceStart: never,
 	}
 }
 
@@ -84,7 +86,7 @@ func (w *window) computeProvenRate() float64 {
 	if age > quorumDelayLifetime || !w.chain.isSteady(w.now, age+w.capacity.latestDelay) {
 		return 0
 	}
-	queueDelay := w.computeQuorumDelay() - w.capacity.getBaseDelay()
+	queueDelay := max(w.capacity.latestDelay, w.now-w.findOldestRequest(w.overtakingTime)) - w.capacity.getBaseDelay()
 	return fastGain * w.acknowledgedRate * min(max(1-float64(queueDelay)/float64(queueTarget), 0), 1)
 }
 
@@ -114,24 +116,27 @@ func (w *window) openFlight(job *BuildBatch, charge int) (f *flight, requestsAck
 	w.totalCharge += charge
 	f = &flight{job: job, charge: charge, sendTime: never, requestTime: never, probeTime: never}
 	isBusy := float64(w.totalCharge) > w.computeSize()/4
-	if w.now-w.requestTime >= w.stretchTimeout(w.computeAcknowledgmentInterval()) && (isBusy || w.findOldestRequest() == never) {
+	if w.now-w.requestTime >= w.stretchTimeout(w.computeAcknowledgmentInterval()) && (isBusy || w.findOldestRequest(distantPast) == never) {
 		f.requestTime, f.isSample, w.requestTime = w.now, true, w.now
 	}
 	w.flights = append(w.flights, f)
 	return f, f.isSample
 }
 
-func (w *window) findOldestRequest() time.Duration {
+// findOldestRequest returns the earliest requestTime of the flights that were not sent before sendTime, or never.
+func (w *window) findOldestRequest(sendTime time.Duration) time.Duration {
 	oldest := never
 	for _, f := range w.flights {
-		oldest = min(oldest, f.requestTime)
+		if f.sendTime >= sendTime {
+			oldest = min(oldest, f.requestTime)
+		}
 	}
 	return oldest
 }
 
 // computeQuorumDelay returns the latest one, or the age of an unanswered request if that is more.
 func (w *window) computeQuorumDelay() time.Duration {
-	return max(w.capacity.latestDelay, w.now-w.findOldestRequest())
+	return max(w.capacity.latestDelay, w.now-w.findOldestRequest(distantPast))
 }
 
 // refundFlight returns the share of its charge that the build has dropped.
@@ -162,6 +167,20 @@ func (w *window) releaseBatch(hashPrefix uint64) {
 	}
 }
 
+// recordSample takes a flight that a quorum has just acknowledged.
+func (w *window) recordSample(f *flight) {
+	delay := max(w.now-f.sendTime, time.Millisecond)
+	// A queue keeps the order, so a late batch that another has overtaken has lost shards or acknowledgments.
+	if !f.isSample || f.sendTime < w.overtakingTime && delay > w.capacity.getTargetDelay() {
+		return
+	}
+	w.capacity.recordQuorumDelay(delay)
+	w.acknowledgedRate = f.senderRate
+	if !w.chain.isRecovering(w.now) {
+		w.overtakingTime = max(w.overtakingTime, f.sendTime)
+	}
+}
+
 // recordAcknowledgment releases the batches that a quorum now holds, and returns the jobs of those that it has lost.
 func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (lost []*BuildBatch) {
 	for _, prefix := range hashPrefixes {
@@ -171,10 +190,7 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (lost
 		}
 		f.acknowledgers.add(sender)
 		if w.isQuorum(f.acknowledgers.stake) {
-			if f.isSample {
-				w.capacity.recordQuorumDelay(max(w.now-f.sendTime, time.Millisecond))
-				w.acknowledgedRate = f.senderRate
-			}
+			w.recordSample(f)
 			w.releaseFlight(f)
 		}
 	}
@@ -200,7 +216,7 @@ func (w *window) recordAcknowledgment(sender *peer, hashPrefixes []uint64) (lost
 // probeOverdueBatches asks every validator for the overdue batches, which repairs lost acknowledgments and ends a silence.
 func (w *window) probeOverdueBatches(firmSenderCount int) (hasProbed bool) {
 	timeout := w.computeTimeout()
-	if start := max(w.findOldestRequest(), w.quorumTime); w.now-start > timeout {
+	if start := max(w.findOldestRequest(distantPast), w.quorumTime); w.now-start > timeout {
 		w.silenceStart = min(w.silenceStart, start)
 	}
 	if w.now < w.nextProbeTime {
@@ -230,8 +246,8 @@ func (w *window) probeOverdueBatches(firmSenderCount int) (hasProbed bool) {
 	return true
 }
 
-// isUnheard reports that the others certify blocks while no quorum answers this validator.
-func (w *window) isUnheard() bool {
+// isOutboundIsolated reports that the others certify blocks while no quorum answers this validator.
+func (w *window) isOutboundIsolated() bool {
 	// A block within the base delay may have had its votes before a halt, and one after a halt may precede the answers.
 	baseDelay, timeout := w.capacity.getBaseDelay(), w.computeTimeout()
 	return w.isSilent() && w.chain.lastBlockTime > w.silenceStart+baseDelay && w.now-w.silenceStart > timeout+baseDelay && w.chain.isSteady(w.now, timeout)

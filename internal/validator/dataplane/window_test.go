@@ -70,7 +70,7 @@ func TestSilenceStopsTheWindowAndLostBatchesAreSentAgain(t *testing.T) {
 	requireNear(t, "the capacity after a partition", w.capacity.getRate(), minExcessLoad)
 }
 
-func TestUnheardValidatorKnowsItWithinTwoRoundsAtAnySize(t *testing.T) {
+func TestOutboundIsolatedValidatorKnowsItWithinTwoRoundsAtAnySize(t *testing.T) {
 	for _, validatorCount := range []int{7, 2000} {
 		for _, isHalted := range []bool{false, true} {
 			w := newTestWindow(validatorCount)
@@ -83,8 +83,8 @@ func TestUnheardValidatorKnowsItWithinTwoRoundsAtAnySize(t *testing.T) {
 				w.acknowledge(validatorCount/3-1, 1)
 				w.probeOverdueBatches(1)
 			}
-			if w.isUnheard() == isHalted {
-				t.Errorf("among %d validators with isHalted %t, isUnheard is %t", validatorCount, isHalted, w.isUnheard())
+			if w.isOutboundIsolated() == isHalted {
+				t.Errorf("among %d validators with isHalted %t, isOutboundIsolated is %t", validatorCount, isHalted, w.isOutboundIsolated())
 			}
 		}
 	}
@@ -139,6 +139,29 @@ func TestProvenRateFollowsTheQuorumsQueueAndEndsWithItsEvidence(t *testing.T) {
 		w.now += test.age
 		if rate := w.computeProvenRate(); rate != test.expected {
 			t.Errorf("%s gave a rate of %.0f, expected %.0f", name, rate, test.expected)
+		}
+	}
+}
+
+func TestLateBatchShowsAQueueOnlyIfNoLaterOneHasOvertakenIt(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		w := newTestWindow(9)
+		// The first batch requests acknowledgments, and the last one does because the window is then busy.
+		for prefix := range uint64(5) {
+			w.now += busyMaintenanceInterval
+			w.sendTestBatch(prefix)
+			w.byPrefix[prefix].senderRate = testRate
+		}
+		if w.now += busyMaintenanceInterval; isOvertaken {
+			w.acknowledge(6, 4)
+		}
+		w.now += w.capacity.getTargetDelay()
+		if rate := w.computeProvenRate(); (rate > testRate) != isOvertaken {
+			t.Errorf("with isOvertaken %t, the proven rate is %.0f while batch 0 is unacknowledged", isOvertaken, rate)
+		}
+		w.acknowledge(6, 0)
+		if _, severity := w.capacity.computeSeverities(); (severity < 1) != isOvertaken {
+			t.Errorf("with isOvertaken %t, the late acknowledgments gave a severity of %.2f", isOvertaken, severity)
 		}
 	}
 }

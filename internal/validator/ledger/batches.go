@@ -14,6 +14,7 @@ type Batches interface {
 	SyncBatches(manifest protocol.Manifest) error
 	HasBatch(hash protocol.Hash) bool
 	GetBatch(hash protocol.Hash) ([]byte, error)
+	LoadBatch(hash protocol.Hash) (*protocol.Batch, error)
 	ListPendingBatches() []*protocol.Batch
 }
 

@@ -20,13 +20,30 @@ func (p *Pool) needsVerification(hash protocol.Hash) bool {
 
 // ReadReceivedBatch is ReadBatch for catch-up, which relies on a certificate. It also returns a batch that awaits validation.
 func (p *Pool) ReadReceivedBatch(hash protocol.Hash) []byte {
+	if batch := p.decodeWaitingBatch(hash); batch != nil {
+		return batch.Encoded
+	}
+	return p.ReadBatch(hash)
+}
+
+// LoadReceivedBatch returns the batch of ReadReceivedBatch, or nil, and parses it at most once.
+func (p *Pool) LoadReceivedBatch(hash protocol.Hash) *protocol.Batch {
+	batch := p.decodeWaitingBatch(hash)
+	if batch == nil {
+		batch, _ = p.config.Ledger.LoadBatch(hash) // An unreadable batch is treated like an absent one.
+	}
+	return batch
+}
+
+// decodeWaitingBatch returns nil unless the batch awaits validation.
+func (p *Pool) decodeWaitingBatch(hash protocol.Hash) *protocol.Batch {
 	p.mutex.Lock()
 	job := p.core.FindValidation(hash)
 	p.mutex.Unlock()
 	if job != nil {
 		if batch, _, err := p.decodeBatch(job); err == nil && batch.Hash == hash {
-			return batch.Encoded
+			return batch
 		}
 	}
-	return p.ReadBatch(hash)
+	return nil
 }

@@ -80,7 +80,7 @@ type Pool struct {
 	decoder  dataplane.Decoder
 	received dataplane.MessageReceived
 	// inbox holds the messages that found the core busy.
-	inbox        chan *dataplane.MessageReceived
+	inbox        chan *queuedMessage
 	droppedCount atomic.Uint64
 
 	mutex sync.Mutex
@@ -108,7 +108,7 @@ func New(config Config) *Pool {
 	p := &Pool{
 		config: config, network: config.Ledger.Network(), hashSeed: maphash.MakeSeed(), startTime: time.Now(),
 		jobs: make(chan dataplane.Action, workerCount*jobsPerWorker), timer: time.NewTimer(0),
-		fetches: make(map[protocol.Hash]context.CancelFunc), inbox: make(chan *dataplane.MessageReceived, maxInboxLength),
+		fetches: make(map[protocol.Hash]context.CancelFunc), inbox: make(chan *queuedMessage, maxInboxLength),
 		acceptedUse: make(map[registry.AllowanceKey]execution.AllowanceState), gatherTurn: make(chan *gathering, 1), gatherEnd: make(chan struct{}, 1),
 		retryBytes: make(map[registry.AllowanceKey]int), signatures: signature.NewValidCache(),
 	}

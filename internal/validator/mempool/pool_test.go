@@ -202,11 +202,15 @@ func TestOperationIsAdmittedWhilePaymentsExhaustTheFirmsQuota(t *testing.T) {
 		require.NoError(t, revocation.Sign(c.network, signature.NewSigner(c.secrets.Firms[1].Administration)))
 		other := c.signTransfer(2, time.Hour, 1)
 		require.NoError(t, errors.Join(ingress.Submit(revocation), ingress.Submit(other)))
-		c.runRounds(1)
+		floodBytes := ingress.GetStatistics().QueuedBytes
+		// The flood goes on leaving while each validator in turn obtains the block's batches, so it is measured at the proposal.
+		c.commitBlock(func(...protocol.Manifest) protocol.Manifest {
+			if queuedBytes := ingress.GetStatistics().QueuedBytes; queuedBytes <= floodBytes/2 {
+				t.Errorf("%d of the flood's %d bytes wait at the proposal, expected over half to show overtaking", queuedBytes, floodBytes)
+			}
+			return c.pools[2].SelectBatches()
+		})
 		c.requireCertifiedOnce(revocation, other)
-		if ingress.GetStatistics().QueuedBytes == 0 {
-			t.Error("the whole flood has left, so the test shows no overtaking")
-		}
 	})
 }
 

@@ -1,7 +1,7 @@
 package mempool
 
 import (
-	"bytes"
+	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
@@ -24,26 +24,47 @@ func (p *Pool) receiveMessage(from protocol.ValidatorID, data []byte) {
 		p.mutex.Unlock()
 		return
 	}
-	if shard, isShard := message.(*dataplane.ShardMessage); isShard {
-		retained := *shard
-		retained.Proof, retained.Data = bytes.Clone(shard.Proof), bytes.Clone(shard.Data)
-		message = &retained
-	}
 	select {
-	case p.inbox <- &dataplane.MessageReceived{From: from, Message: message}:
+	case p.inbox <- newQueuedMessage(from, message):
 	default:
 		p.droppedCount.Add(1)
 	}
 }
 
+// queuedMessage is an element of the inbox. A shard is copied into it, because a decoded one aliases its packet.
+type queuedMessage struct {
+	dataplane.MessageReceived
+	shard      dataplane.ShardMessage
+	shardBytes []byte
+}
+
+var queuedMessages = sync.Pool{New: func() any { return new(queuedMessage) }}
+
+func newQueuedMessage(from protocol.ValidatorID, message dataplane.Message) *queuedMessage {
+	m := queuedMessages.Get().(*queuedMessage)
+	m.From, m.Message = from, message
+	if shard, isShard := message.(*dataplane.ShardMessage); isShard {
+		m.shardBytes = append(append(m.shardBytes[:0], shard.Proof...), shard.Data...)
+		m.shard, m.Message = *shard, &m.shard
+		m.shard.Proof, m.shard.Data = m.shardBytes[:len(shard.Proof)], m.shardBytes[len(shard.Proof):]
+	}
+	return m
+}
+
 // drainInbox handles first and the messages behind it.
-func (p *Pool) drainInbox(first *dataplane.MessageReceived) {
+func (p *Pool) drainInbox(first *queuedMessage) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.handleEvent(first)
+	p.handleQueuedMessage(first)
 	for range len(p.inbox) {
-		p.handleEvent(<-p.inbox)
+		p.handleQueuedMessage(<-p.inbox)
 	}
+}
+
+func (p *Pool) handleQueuedMessage(m *queuedMessage) {
+	p.handleEvent(&m.MessageReceived)
+	m.Message = nil
+	queuedMessages.Put(m)
 }
 
 func (p *Pool) openCodeword(sender *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {

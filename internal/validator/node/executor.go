@@ -1,13 +1,11 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/parallel"
 	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/batchstore"
@@ -204,53 +202,6 @@ func (n *node) applyCertifiedBlock(ctx context.Context, request consensus.ApplyB
 		return fmt.Errorf("execute certified block %d: %w", height, err)
 	}
 	return n.commitBlock(ctx, request.Block, execution)
-}
-
-// verifyDownloadedBlock checks a block that a peer claims to be the child of the head.
-func (n *replica) verifyDownloadedBlock(block *protocol.CertifiedBlock) error {
-	if err := n.sets.checkHeader(&n.ledger.Head().Header, &block.Header); err != nil {
-		if errors.Is(err, verify.ErrWrongParent) {
-			n.hasSeenOtherParent.Store(true)
-		}
-		return err
-	}
-	if hash := block.Manifest.Hash(n.network); hash != block.Header.ManifestHash {
-		return fmt.Errorf("manifest has hash %s, expected %s", hash, block.Header.ManifestHash)
-	}
-	return n.sets.verifyCertificate(block)
-}
-
-// applyDownloadedBlock applies a verified block.
-func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
-	execution, err := n.executeDownloadedBlock(ctx, block, batches, func() (*execution.Execution, error) {
-		return n.executeBlock(block.Header.Parent, block.Header.Height, block.Header.Timestamp, block.Manifest)
-	})
-	if err != nil {
-		return err
-	}
-	return n.commitBlock(ctx, block, execution)
-}
-
-// executeDownloadedBlock stores batches and calls execute. The certificate of block covers their signatures.
-func (n *replica) executeDownloadedBlock(
-	ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch, execute func() (*execution.Execution, error),
-) (*execution.Execution, error) {
-	n.ledger.RetainBatches(block.Header.Height, block.Manifest)
-	for ctx.Err() == nil {
-		if err := cmp.Or(parallel.CollectErrors(len(batches), func(index int) error { return n.ledger.AddBatch(batches[index]) })...); err != nil {
-			return nil, err
-		}
-		execution, err := execute()
-		if isMissingBatches(err) {
-			sleep(ctx, executionRetryInterval)
-			continue // A stored copy proved damaged, so AddBatch now replaces it.
-		}
-		if err != nil {
-			return nil, fmt.Errorf("execute certified block %d: %w", block.Header.Height, err)
-		}
-		return execution, nil
-	}
-	return nil, ctx.Err()
 }
 
 // sleep reports whether duration passed before ctx ended.

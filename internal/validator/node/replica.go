@@ -75,6 +75,7 @@ type role interface {
 // Run runs a validator, or an observer, until ctx ends, which is no error, or until it fails. If the data directory does
 // not exist, the validator starts in the empty state.
 func Run(ctx context.Context, config Config, options Options) error {
+	adviseHugePages()
 	options.setDefaults(&config)
 	defer options.LogOutput.Flush()
 	var divergedHead protocol.Hash

@@ -51,6 +51,9 @@ type node struct {
 	certifiedPeers certifiedPeers
 	endorsedKeys   map[protocol.ValidatorID]endorsedKey
 
+	// preparedBlock is the latest that prepareChild has verified.
+	preparedBlock atomic.Pointer[protocol.CertifiedBlock]
+
 	keys       atomic.Pointer[keys.Directory]
 	membership atomic.Pointer[membership]
 	isGateOpen atomic.Bool
@@ -149,8 +152,10 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 		GetStoredHeight: n.ledger.GetStoredHeight,
 		ReadBlock:       n.ledger.PeerReader.GetBlock,
 		ReadBatch:       n.ledger.PeerReader.ReadBatch,
-		GetLocalBatch:   func(hash protocol.Hash) []byte { return n.pool.ReadReceivedBatch(hash) },
-		VerifyBlock:     n.verifyDownloadedBlock,
+		ReadLocalBatch:  func(hash protocol.Hash) []byte { return n.pool.ReadReceivedBatch(hash) },
+		LoadLocalBatch:  func(hash protocol.Hash) *protocol.Batch { return n.pool.LoadReceivedBatch(hash) },
+		VerifyBlock:     n.verifyUnlessPrepared,
+		PrepareChild:    n.prepareChild,
 		ApplyBlock:      n.applyDownloadedBlock,
 		Logger:          n.logger,
 	})

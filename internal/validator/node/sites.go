@@ -1,22 +1,20 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/contention"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/release"
+	"github.com/dovetail-clearing/dovetail/internal/validator/site"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	siteCheckInterval = 200 * time.Millisecond
-	// A sibling is remote once it has been reachable for remoteCheckCount checks, each with a ping, and no round trip
-	// was within maxSiteRoundTrip. The count lets a busy host answer one ping in time.
-	maxSiteRoundTrip, remoteCheckCount = 20 * time.Millisecond, 50
-)
+const siteCheckInterval = 200 * time.Millisecond
 
 // siteTracker is the state of runSites.
 type siteTracker struct {
@@ -25,21 +23,27 @@ type siteTracker struct {
 	peers      []dataplane.SitePeer
 	revision   uint64
 	membership *membership
-	// slowCheckCounts has the siblings.
-	slowCheckCounts map[protocol.ValidatorID]int
+	// distances has the siblings.
+	distances  map[protocol.ValidatorID]*site.Distance
+	contention contention.Meter
 	// remoteSites are those that the transport has.
 	remoteSites []transport.Site
 }
 
 // runSites gives the data plane, the transport and catch-up the sites that the peers announce, until ctx ends.
 func (n *node) runSites(ctx context.Context) {
-	tracker := &siteTracker{node: n}
-	for isRunning := true; isRunning; isRunning = sleep(ctx, siteCheckInterval) {
+	tracker := &siteTracker{node: n, contention: contention.NewMeter()}
+	for {
 		hasNewPeers := tracker.readAnnouncements()
 		if hasNewVerdict := tracker.measureSiblings(); hasNewPeers || hasNewVerdict {
 			tracker.publishSites()
 		}
 		tracker.updateRemoteSites()
+		dueTime := time.Now().Add(siteCheckInterval)
+		if !sleep(ctx, siteCheckInterval) {
+			return
+		}
+		tracker.contention.RecordDelay(time.Since(dueTime))
 	}
 }
 
@@ -50,15 +54,15 @@ func (t *siteTracker) readAnnouncements() bool {
 		return false
 	}
 	t.revision, t.membership, t.peers = revision, current, nil
-	slowCheckCounts := make(map[protocol.ValidatorID]int)
+	distances := make(map[protocol.ValidatorID]*site.Distance)
 	for _, announced := range t.transport.ListAnnouncements() {
 		name := release.ParseSite([]byte(announced.Data))
 		t.peers = append(t.peers, dataplane.SitePeer{ID: announced.ID, Site: name, IsUnknown: !announced.IsKnown})
 		if name != "" && name == t.config.Site && t.isOfOwnFirm(announced.ID) {
-			slowCheckCounts[announced.ID] = t.slowCheckCounts[announced.ID]
+			distances[announced.ID] = cmp.Or(t.distances[announced.ID], new(site.Distance))
 		}
 	}
-	t.slowCheckCounts = slowCheckCounts
+	t.distances = distances
 	return true
 }
 
@@ -69,22 +73,16 @@ func (t *siteTracker) isOfOwnFirm(id protocol.ValidatorID) bool {
 
 // measureSiblings reports whether a sibling became remote or ceased to be.
 func (t *siteTracker) measureSiblings() (hasNewVerdict bool) {
-	for id, count := range t.slowCheckCounts {
-		roundTrip := t.transport.GetMinRoundTrip(id)
-		if roundTrip > 0 && roundTrip <= maxSiteRoundTrip {
-			hasNewVerdict = hasNewVerdict || count >= remoteCheckCount
-			t.slowCheckCounts[id] = 0
-			continue
+	for id, distance := range t.distances {
+		roundTrip, wasRemote := t.transport.GetMinRoundTrip(id), distance.IsRemote()
+		if !distance.RecordRoundTrip(roundTrip) && t.transport.IsReachable(id) {
+			t.transport.Probe(id)
+			distance.RecordSlowCheck(&t.contention)
 		}
-		if !t.transport.IsReachable(id) {
-			continue
-		}
-		t.transport.Probe(id)
-		t.slowCheckCounts[id]++
-		if count+1 == remoteCheckCount {
-			hasNewVerdict = true
+		hasNewVerdict = hasNewVerdict || distance.IsRemote() != wasRemote
+		if distance.IsRemote() && !wasRemote {
 			t.logger.Warn("a validator with this site is not on this LAN; check the site setting of both",
-				"site", t.config.Site, "validator", id, "round_trip", roundTrip.String(), "max_round_trip", maxSiteRoundTrip.String())
+				"site", t.config.Site, "validator", id, "round_trip", roundTrip.String(), "max_round_trip", site.MaxRoundTrip.String())
 		}
 	}
 	return hasNewVerdict
@@ -94,7 +92,8 @@ func (t *siteTracker) publishSites() {
 	peers := slices.Clone(t.peers)
 	var distant, siblings []protocol.ValidatorID
 	for index, peer := range peers {
-		peers[index].IsRemote = t.slowCheckCounts[peer.ID] >= remoteCheckCount
+		distance, isSibling := t.distances[peer.ID]
+		peers[index].IsRemote = isSibling && distance.IsRemote()
 		if t.isOfOwnFirm(peer.ID) && (peer.Site != t.config.Site || peers[index].IsRemote) {
 			distant = append(distant, peer.ID)
 		} else if t.isOfOwnFirm(peer.ID) && peer.Site != "" {

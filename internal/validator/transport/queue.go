@@ -18,7 +18,7 @@ const (
 // maxQueueAges are how long a message may wait for a session or for the pacer. Bulk data that waited
 // longer has been requested again.
 var maxQueueAges = [queueCount]time.Duration{
-	Consensus: 2 * time.Second, Data: 500 * time.Millisecond, Fetch: time.Second, Control: 2 * time.Second,
+	Consensus: 2 * time.Second, Data: time.Second, Fetch: time.Second, Control: 2 * time.Second,
 }
 
 // fifo is a queue that reuses its storage while it is small.

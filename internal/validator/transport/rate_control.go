@@ -91,6 +91,8 @@ type RateControl struct {
 	isFixed bool
 	sample  linkSample
 	loss    lossSample
+	// pathJitter is that of the latest sample alone, whereas linkSample.jitter also remembers queues.
+	pathJitter time.Duration
 	// previous marks the start of the latest interval, and previousQueueDelay is its measurement, if any.
 	previous           pingTrain
 	previousQueueDelay time.Duration
@@ -141,7 +143,7 @@ func (c *RateControl) advanceSampling(consensusBytes, bulkBytes int, now instant
 	if c.isFixed {
 		return
 	}
-	if pacer.updateSpreading(consensusBytes, bulkBytes, c.getSpreadTime(), now) && pacer.probeBurstBytes == 0 {
+	if pacer.updateSpreading(consensusBytes, bulkBytes, c.selectSpreading(), now) && pacer.probeBurstBytes == 0 {
 		backlogBytes = 0
 	}
 	c.advanceLossSample(backlogBytes, now)
@@ -221,7 +223,8 @@ func (c *RateControl) finishSample(now instant) {
 		c.undrainedRate = c.pacer.bytesPerSecond
 	}
 	if len(answered) > 0 {
-		sample.jitter = max(sample.jitter, computeJitter(answered))
+		c.pathJitter = computeJitter(answered)
+		sample.jitter = max(sample.jitter, c.pathJitter)
 		queueDelay = max(measureQueueDelay(answered, now)-sample.trains[beforeProbeBurst].lateness, 0)
 	}
 	switch isQueued := queueDelay > maxQueueDelay+sample.getNoise(); {

@@ -16,8 +16,8 @@ const (
 	envelopeHeaderBytes        = 2
 	entryBytes                 = 2 + sealBytes
 	maxEnvelopeEntries         = 255
-	// A longer message goes to each peer directly.
-	maxSiteMessageBytes = 16 << 10
+	// MaxSiteMessageBytes is the longest message in an envelope. A longer one goes to each peer directly.
+	MaxSiteMessageBytes = 16 << 10
 
 	// Passes have the priority of Consensus, and multiply what their origin sent. So all origins share passBytesPerSecond,
 	// half by stake and half evenly, and nothing is passed to a sibling for which maxPassQueueBytes wait.
@@ -84,7 +84,7 @@ func (t *Transport) BroadcastThroughSites(message []byte, options SiteBroadcast)
 	}
 	t.sites.broadcastCount++
 	for _, p := range peers {
-		if p.servedBroadcast != t.sites.broadcastCount && p.remoteSite != nil && p.acceptsSeal() && len(message) <= maxSiteMessageBytes {
+		if p.servedBroadcast != t.sites.broadcastCount && p.remoteSite != nil && p.acceptsSeal() && len(message) <= MaxSiteMessageBytes {
 			t.sendEnvelope(p.remoteSite, message, options.Key+p.keyOffset)
 		}
 		if p.servedBroadcast != t.sites.broadcastCount {
@@ -176,7 +176,7 @@ func (t *Transport) receiveEnvelope(origin *peer, envelope []byte, now instant) 
 func (t *Transport) admitPass(origin *peer, byteCount int, now instant) bool {
 	weight := (origin.getWeight()/t.reachability.totalWeight + 1/float64(len(t.ring))) / 2
 	origin.passDebt, origin.passTime = max(origin.passDebt-weight*passBytesPerSecond*(now-origin.passTime).Seconds(), 0), now
-	if byteCount > maxSiteMessageBytes || origin.passDebt >= float64(2*maxSiteMessageBytes*len(t.siblingIDs)) {
+	if byteCount > MaxSiteMessageBytes || origin.passDebt >= float64(2*MaxSiteMessageBytes*len(t.siblingIDs)) {
 		return false
 	}
 	origin.passDebt += float64(byteCount + messageCostBytes)

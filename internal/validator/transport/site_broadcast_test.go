@@ -84,8 +84,8 @@ func TestBroadcastEntersASiteOnceAndKeepsItsOrigin(t *testing.T) {
 	runSiteFixture(t, func(f *siteFixture) {
 		f.expectBroadcast(300, SiteBroadcast{}, distributorID, outsiderID)
 		f.expectBroadcast(300, SiteBroadcast{Key: 4, IsShuffled: true}, siteMemberID, outsiderID)
-		f.expectBroadcast(maxSiteMessageBytes, SiteBroadcast{}, distributorID, outsiderID)
-		f.expectBroadcast(maxSiteMessageBytes+1, SiteBroadcast{}, 1, 2, 3, outsiderID)
+		f.expectBroadcast(MaxSiteMessageBytes, SiteBroadcast{}, distributorID, outsiderID)
+		f.expectBroadcast(MaxSiteMessageBytes+1, SiteBroadcast{}, 1, 2, 3, outsiderID)
 
 		// An unreachable member is no distributor, and gets its own copy.
 		f.members[siteOriginID].findPeer(distributorID).hasFailedProbe = true
@@ -165,7 +165,7 @@ func TestOneOriginCannotFillADistributorsLinkOrQueue(t *testing.T) {
 			}
 		}
 		sendFlood(outsiderID, func() { f.movePackets(distributorID) })
-		if count, limit := distributor.GetStats().SentPasses, uint64((passBytesPerSecond/outsiderID+4*maxSiteMessageBytes)/messageBytes); count > limit {
+		if count, limit := distributor.GetStats().SentPasses, uint64((passBytesPerSecond/outsiderID+4*MaxSiteMessageBytes)/messageBytes); count > limit {
 			t.Errorf("%d copies were passed in a second, expected at most %d", count, limit)
 		}
 		f.received = nil

@@ -72,12 +72,53 @@ func TestLateTimerCostsASpreadBacklogNoRate(t *testing.T) {
 	const backlogBytes, wakeInterval = 200_000, 20 * time.Millisecond
 	pacer := NewPacer(0)
 	for now := wakeInterval; now <= time.Second; now += wakeInterval {
-		pacer.updateSpreading(0, backlogBytes, minSpreadTime, now)
+		pacer.updateSpreading(0, backlogBytes, spreading{duration: minSpreadTime, burstBytes: shortQueueQuantumBytes}, now)
 		for pacer.GetReadyTime(Data, MaxDatagram) <= now {
 			pacer.RecordPacket(MaxDatagram, now)
 		}
 	}
 	if expected := int(backlogBytes / minSpreadTime.Seconds()); pacer.sentBytes < expected {
 		t.Errorf("%d bytes left in a second, expected at least %d", pacer.sentBytes, expected)
+	}
+}
+
+// Eight validators of a host that each relay a shard to 2,000 peers at their full rate overflow the queue of its link.
+func TestBroadcastToManyPeersIsSpreadOverTheJitter(t *testing.T) {
+	const start, rate = time.Minute, 30_000_000
+	for _, test := range []struct {
+		peerCount                int
+		jitter, minTime, maxTime time.Duration
+	}{
+		{2000, 300 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
+		{2000, 10 * time.Millisecond, 0, 100 * time.Millisecond},
+		{100, 300 * time.Millisecond, 0, 100 * time.Millisecond},
+	} {
+		path := &paddingPath{random: rand.New(rand.NewPCG(1, 2))}
+		path.control = new(NewRateControl(path, 0, path.random, slog.New(slog.DiscardHandler), 0))
+		peers := make([]WeightedPeer, test.peerCount)
+		for index := range peers {
+			peers[index] = WeightedPeer{ID: protocol.ValidatorID(index), Weight: 1}
+		}
+		path.control.SetPeers(peers)
+		path.control.advanceSampling(0, 0, start)
+		for _, ping := range path.answered {
+			arrivalTime := start + time.Duration(path.random.Int64N(int64(test.jitter)))
+			path.control.RecordPong(ping.id, ping.timestamp, arrivalTime, start+test.jitter)
+		}
+		path.control.advanceSampling(0, 0, start+time.Second)
+		pacer, sendStart := &path.control.pacer, start+2*time.Second
+		pacer.setRate(rate, start+time.Second)
+		// No further probe burst may hide the spreading.
+		path.control.probeBurstDue = never
+		now := sendStart
+		for packetCount := 2000; packetCount > 0; now += time.Millisecond {
+			path.control.advanceSampling(0, packetCount*MaxDatagram, now)
+			for ; packetCount > 0 && pacer.GetReadyTime(Data, MaxDatagram) <= now; packetCount-- {
+				pacer.RecordPacket(MaxDatagram, now)
+			}
+		}
+		if duration := now - sendStart; duration < test.minTime || duration > test.maxTime {
+			t.Errorf("with %d peers and a jitter of %v the packets left in %v, expected %v to %v", test.peerCount, test.jitter, duration, test.minTime, test.maxTime)
+		}
 	}
 }

@@ -423,11 +423,16 @@ func TestDataOverloadNeitherStarvesFetchNorBuildsALongBacklog(t *testing.T) {
 		if share := float64(channels[transport.Fetch].SentBytes) / float64(channels[transport.Data].SentBytes); share < 0.8 || share > 1.2 {
 			t.Errorf("Fetch sent %.2f times as much as Data, expected about the same", share)
 		}
-		time.Sleep(510 * time.Millisecond)
+		time.Sleep(700 * time.Millisecond)
+		earlier := sender.GetStats().Channels[transport.Data].SentMessages
+		time.Sleep(310 * time.Millisecond)
 		before := sender.GetStats().Channels[transport.Data].SentMessages
+		if before == earlier {
+			t.Error("sent no Data message that had waited 700 ms")
+		}
 		time.Sleep(time.Second)
 		if count := sender.GetStats().Channels[transport.Data].SentMessages - before; count > 0 {
-			t.Errorf("sent %d Data messages that had waited over 500 ms", count)
+			t.Errorf("sent %d Data messages that had waited over 1 s", count)
 		}
 	})
 }

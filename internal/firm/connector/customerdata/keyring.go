@@ -49,7 +49,7 @@ type Keyring struct {
 	firms          []protocol.FirmID
 	refreshTime    time.Time
 	registryHeight uint64
-	isSuspended    bool // of the connector's firm
+	ownFirm        client.RegistryFirm
 	// isInstantPayee is set for the firms that answer instant payments.
 	isInstantPayee map[protocol.FirmID]bool
 	sealersByPayee map[protocol.FirmID]*envelope.Sealer
@@ -105,9 +105,12 @@ func (k *Keyring) loadPublishedKeys(ctx context.Context) error {
 	}
 	publishedKeys := make(map[protocol.FirmID]protocol.PublicKey)
 	var firms []protocol.FirmID
-	isSuspended, isInstantPayee := false, make(map[protocol.FirmID]bool)
+	var ownFirm client.RegistryFirm
+	isInstantPayee := make(map[protocol.FirmID]bool)
 	for _, firm := range registry.Firms {
-		isSuspended = isSuspended || firm.ID == k.firm && firm.IsSuspended
+		if firm.ID == k.firm {
+			ownFirm = firm
+		}
 		firms, isInstantPayee[firm.ID] = append(firms, firm.ID), firm.AnswersInstantPayments
 		if firm.EncryptionKey != (protocol.PublicKey{}) {
 			publishedKeys[firm.ID] = firm.EncryptionKey
@@ -117,7 +120,7 @@ func (k *Keyring) loadPublishedKeys(ctx context.Context) error {
 	defer k.mutex.Unlock()
 	k.expireSealers(startTime, !maps.Equal(k.publishedKeys, publishedKeys))
 	k.publishedKeys, k.firms, k.refreshTime, k.registryHeight = publishedKeys, firms, startTime, registry.Height
-	k.confirmationTime, k.isReplaced, k.isSuspended, k.isInstantPayee = startTime, nil, isSuspended, isInstantPayee
+	k.confirmationTime, k.isReplaced, k.ownFirm, k.isInstantPayee = startTime, nil, ownFirm, isInstantPayee
 	return nil
 }
 
@@ -163,7 +166,7 @@ func (k *Keyring) IsFirmSuspended(ctx context.Context) (bool, error) {
 	minHeight, err := k.ledger.MinHeight(), error(nil)
 	for {
 		k.mutex.Lock()
-		isSuspended, isCurrent := k.isSuspended, k.publishedKeys != nil && k.registryHeight >= minHeight
+		isSuspended, isCurrent := k.ownFirm.IsSuspended, k.publishedKeys != nil && k.registryHeight >= minHeight
 		k.mutex.Unlock()
 		if isCurrent { // also after an error in the key directory
 			return isSuspended, nil
@@ -172,6 +175,13 @@ func (k *Keyring) IsFirmSuspended(ctx context.Context) (bool, error) {
 		}
 		err = k.Refresh(ctx)
 	}
+}
+
+// LacksFirmKey reports whether the registry has been read, and then did not list key for the connector's firm.
+func (k *Keyring) LacksFirmKey(key protocol.FirmKey) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.publishedKeys != nil && !slices.Contains(k.ownFirm.Keys, key)
 }
 
 // ListFirms returns all firms of the registry as it was last read.

@@ -25,6 +25,8 @@ const (
 	ReadTimeout = 15 * time.Second
 	// MaxConcurrentLookups leaves half of a firm's concurrent proofs at a validator to other readers.
 	MaxConcurrentLookups = 32
+	// MaxConcurrentBulkLookups is half of that remainder, against which a validator counts bulk lookups too.
+	MaxConcurrentBulkLookups = 16
 )
 
 // Config has the parts of a connector that a finder reads.
@@ -46,6 +48,8 @@ type Finder struct {
 	lifetime context.Context
 	// Lookups has the permits of payments, of returns, and of any other read whose context has no pool.
 	Lookups *permits.Pool
+	// bulkLookups is separate because a validator does not report that a bulk lookup needs its archive, so one may hold its permit until its timeout.
+	bulkLookups *permits.Pool
 	// lastReadTime is that of the latest lookup that a validator answered.
 	lastReadTime atomic.Pointer[time.Time]
 	References   *referenceIndex
@@ -55,7 +59,10 @@ type Finder struct {
 
 // NewFinder returns a finder whose work in the background ends with lifetime.
 func NewFinder(lifetime context.Context, config Config) *Finder {
-	f := &Finder{Config: config, lifetime: lifetime, Lookups: permits.NewPool(MaxConcurrentLookups, MaxConcurrentLookups)}
+	f := &Finder{
+		Config: config, lifetime: lifetime,
+		Lookups: permits.NewPool(MaxConcurrentLookups, MaxConcurrentLookups), bulkLookups: permits.NewPool(MaxConcurrentBulkLookups, MaxConcurrentBulkLookups),
+	}
 	f.References, f.originals = newReferenceIndex(f), recent.NewMap[protocol.TransferKey, *client.TransferRecord](client.MaxPageLength)
 	return f
 }
@@ -79,6 +86,13 @@ func (f *Finder) LookUpTransfer(ctx context.Context, key protocol.TransferKey) (
 		return nil, nil
 	}
 	return record, err
+}
+
+// LookUpOwnTransfers is client.Client.LookUpTransfers for this firm, with a permit of the bulk lookups.
+func (f *Finder) LookUpOwnTransfers(ctx context.Context, ids []protocol.TransferID) (*client.LookupResponse, error) {
+	return permits.Read(ctx, f.bulkLookups, func(ctx context.Context) (*client.LookupResponse, error) {
+		return f.Ledger.LookUpTransfers(ctx, f.Firm, ids)
+	})
 }
 
 // LookUpPayment returns nil if the ID is that of a message, or has no position and is pending neither here nor at the validator.

@@ -36,10 +36,10 @@ type link struct {
 	predecessor protocol.TransferID
 }
 
-// NewChain links signed transactions of one firm. An ID that has a position shows nothing about its transaction, so it is no predecessor.
-func NewChain(ctx context.Context, ledger *client.Client, transactions []*protocol.Transaction, roundInterval time.Duration) (*Chain, error) {
+// NewChain links signed transactions of the finder's firm. An ID that has a position shows nothing about its transaction, so it is no predecessor.
+func NewChain(ctx context.Context, finder *lookup.Finder, transactions []*protocol.Transaction, roundInterval time.Duration) (*Chain, error) {
 	var ids []protocol.TransferID
-	chain := &Chain{ledger: ledger, links: make([]link, len(transactions)), resendDelay: roundInterval / resendDelayDivisor}
+	chain := &Chain{ledger: finder.Ledger, links: make([]link, len(transactions)), resendDelay: roundInterval / resendDelayDivisor}
 	for index, transaction := range transactions {
 		chain.links[index] = link{transaction: transaction, offset: len(ids)}
 		for _, transfer := range transaction.Transfers {
@@ -49,7 +49,7 @@ func NewChain(ctx context.Context, ledger *client.Client, transactions []*protoc
 	hasPosition := make(map[protocol.TransferID]bool)
 	for chunk := range slices.Chunk(ids[:chain.links[len(transactions)-1].offset], client.MaxLookupIDs) {
 		ctx, cancel := context.WithTimeout(ctx, lookup.ReadTimeout)
-		response, err := ledger.LookUpTransfers(ctx, transactions[0].Firm, chunk)
+		response, err := finder.LookUpOwnTransfers(ctx, chunk)
 		if cancel(); err != nil {
 			return nil, fmt.Errorf("look up the predecessors: %w", err)
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -52,8 +53,9 @@ type Spec struct {
 	ReportsRoles, ReportsPeerRoles bool
 	// UndoDirectory is empty if the scenario has no power loss.
 	UndoDirectory string
-	// ProfilePrefix starts the paths of the profiles.
+	// ProfilePrefix starts the paths of the profiles, which only a validator that IsProfiled writes.
 	ProfilePrefix string
+	IsProfiled    bool
 	Control       Control
 }
 
@@ -126,6 +128,10 @@ func runValidator() error {
 	var spec Spec
 	if err := input.Decode(&spec); err != nil {
 		return fmt.Errorf("read the validator's specification: %w", err)
+	}
+	if !spec.IsProfiled {
+		// The program dovetail links no heap profiler, so it samples no allocations.
+		runtime.MemProfileRate = 0
 	}
 	e, err := newEnvironment(&spec)
 	if err != nil {

@@ -45,6 +45,9 @@ type Config struct {
 	// MaxProcs is each validator's GOMAXPROCS. With 0 it is 1, with each validator pinned to one core,
 	// if validators outnumber cores.
 	MaxProcs int
+	// PrioritizesGateways gives a gateway and the clients three times the CPU weight of another validator, as if they had machines of their own.
+	// It is off by default because some scenarios test gateways that are short of CPU time. See journal/measurements/site-hosts.md.
+	PrioritizesGateways bool
 	// PreviousExecutable, unless empty, is the lab program that runs each validator until Upgrade.
 	PreviousExecutable string
 }

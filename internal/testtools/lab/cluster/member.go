@@ -116,7 +116,7 @@ func (m *member) buildSpec(control child.Control) child.Spec {
 		FirmLinkFile: c.getFirmLinkFile(), FirmCount: len(layout.FirmValidators),
 		SiteLinkFile: c.getSiteLinkFile(), SiteCount: len(layout.SiteValidators),
 		ReportsRoles: c.plan.Schedule.HasAction(scenario.ActionPauseRoles), ReportsPeerRoles: len(c.plan.Hosts) > 1,
-		ProfilePrefix: filepath.Join(c.config.LogDirectory, m.name+"-"),
+		ProfilePrefix: filepath.Join(c.config.LogDirectory, m.name+"-"), IsProfiled: slices.Contains(c.config.ProfiledValidators, m.validator),
 		Shaper: shaper.Config{
 			Index: m.validator, IsSecondTwin: m.isSecondTwin, BasePort: c.plan.BasePort, Network: c.plan.Scenario.Network,
 			Seed: c.plan.Scenario.DeriveSeed(fmt.Sprint("links ", m.name, " ", m.startCount)),
@@ -252,13 +252,21 @@ func (m *member) waitForExit() {
 	}
 }
 
+func (m *member) buildCommand() *exec.Cmd {
+	config, arguments := &m.cluster.config, []string{m.getExecutable(), child.ValidatorArgument, m.name}
+	if config.PrioritizesGateways && !slices.Contains(slices.Concat(config.Plan.Layout.Gateways...), m.validator) {
+		arguments = append([]string{"nice", "-n", "5"}, arguments...)
+	}
+	return exec.Command(arguments[0], arguments[1:]...)
+}
+
 func (m *member) start(control child.Control, cores []int) error {
 	log, err := os.OpenFile(m.getLogFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	p := &process{command: exec.Command(m.getExecutable(), child.ValidatorArgument, m.name), controls: make(chan child.Control, 1), control: control, cores: cores, exited: make(chan struct{})}
+	p := &process{command: m.buildCommand(), controls: make(chan child.Control, 1), control: control, cores: cores, exited: make(chan struct{})}
 	p.command.Stderr = log
 	input, inputErr := p.command.StdinPipe()
 	output, outputErr := p.command.StdoutPipe()

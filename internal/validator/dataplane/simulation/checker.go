@@ -49,8 +49,8 @@ type observation struct {
 	lagObservation
 	// peakWindowBytes is the largest window that it has reported.
 	peakWindowBytes int
-	// unheardTime is for how long it has been unheard with a transfer to deliver, while blocks were certified.
-	unheardTime time.Duration
+	// isolatedTime is for how long it has been outbound-isolated with a transfer to deliver, while blocks were certified.
+	isolatedTime time.Duration
 }
 
 func (s *simulator) reportViolation(check Check, format string, arguments ...any) {
@@ -87,7 +87,7 @@ func (s *simulator) recordBlock(b *block, certifiedCount int) {
 func (s *simulator) sampleNodes() {
 	for _, n := range s.nodes {
 		if !n.isRunning() {
-			n.lagObservation, n.unheardTime = lagObservation{}, 0
+			n.lagObservation, n.isolatedTime = lagObservation{}, 0
 			continue
 		}
 		n.statistics, n.deliveryErr = n.core.GetStatistics(), n.core.CheckDelivery()

@@ -143,9 +143,9 @@ func TestLaggingValidatorSaysSoAndUnsubscribes(t *testing.T) {
 	}
 }
 
-func TestUnheardValidatorSendsItsClientsElsewhere(t *testing.T) {
+func TestOutboundIsolatedValidatorSendsItsClientsElsewhere(t *testing.T) {
 	const duration = 14 * time.Second
-	result := runFault(t, newControlScenario(t), Fault{Kind: FaultUnheard, Duration: duration, Validators: []protocol.ValidatorID{0}})
+	result := runFault(t, newControlScenario(t), Fault{Kind: FaultOutboundIsolation, Duration: duration, Validators: []protocol.ValidatorID{0}})
 	requireUsualLatency(t, result, 4*time.Second, duration)
 }
 

@@ -82,8 +82,8 @@ func (s *simulator) switchFault(f *activeFault, isActive bool) {
 		switch f.Kind {
 		case FaultPartition:
 			n.isPartitioned = isActive
-		case FaultUnheard:
-			n.isUnheard = isActive
+		case FaultOutboundIsolation:
+			n.isOutboundIsolated = isActive
 		case FaultPause, FaultFreezeBatchers, FaultFreezeKnown:
 			n.isPaused = isActive
 		case FaultKill:

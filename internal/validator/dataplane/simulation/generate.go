@@ -63,7 +63,7 @@ func Generate(seed uint64) Scenario {
 	}
 	duration, rate := time.Duration(8+random.IntN(16))*time.Second, s.Phases[0].Rate
 	kinds := append([]FaultKind{
-		FaultPartition, FaultUnheard, FaultPause, FaultKill, FaultFreezeBatchers, FaultFreezeKnown, disturbanceOverload, disturbanceFlood, "",
+		FaultPartition, FaultOutboundIsolation, FaultPause, FaultKill, FaultFreezeBatchers, FaultFreezeKnown, disturbanceOverload, disturbanceFlood, "",
 	}, ByzantineFaultKinds...)
 	fault := Fault{Kind: kinds[seed%uint64(len(kinds))], Start: disturbanceStart, Duration: duration, StakeShare: drawElement(random, 0.1, 0.2, 0.3)}
 	fault.Start += time.Duration(random.IntN(8)) * time.Second
@@ -76,7 +76,7 @@ func Generate(seed uint64) Scenario {
 		return s
 	case FaultPartition:
 		fault.StakeShare = drawElement(random, 0.2, 0.4, 0.5)
-	case FaultUnheard, FaultPause, FaultKill:
+	case FaultOutboundIsolation, FaultPause, FaultKill:
 		if random.IntN(2) == 0 {
 			fault.Firms = []protocol.FirmID{protocol.FirmID(1 + random.IntN(s.FirmCount-1))}
 		}

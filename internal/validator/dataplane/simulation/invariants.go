@@ -43,8 +43,8 @@ const (
 	lagDetectionTime, unsubscriptionTime = time.Second, 3 * time.Second
 	// A lag shrinks within each lagCheckInterval.
 	lagCheckInterval = 20 * time.Second
-	// unheardDetectionTime covers a forward's timeout, the probes, and the second in which the answer is due.
-	unheardDetectionTime = 5 * time.Second
+	// isolationDetectionTime covers a forward's timeout, the probes, and the second in which the answer is due.
+	isolationDetectionTime = 5 * time.Second
 
 	// The usual latency is measured from warmUpTime until settlingTime before the first disturbance, and the
 	// final one in the load's last finalTime.
@@ -151,8 +151,8 @@ func (s *simulator) checkLag(n *node) {
 	if n.farDuration += sampleInterval; lag < 3*laggingBlockCount {
 		n.farDuration = 0
 	}
-	// Byzantine validators can send it shards anyway, and nobody hears the request of an unheard one.
-	if n.farDuration <= unsubscriptionTime || n.isUnheard || n.isPartitioned || slices.ContainsFunc(s.faults, (*activeFault).isAttacking) {
+	// Byzantine validators can send it shards anyway, and nobody hears the request of an outbound-isolated one.
+	if n.farDuration <= unsubscriptionTime || n.isOutboundIsolated || n.isPartitioned || slices.ContainsFunc(s.faults, (*activeFault).isAttacking) {
 		n.firstShardBytes = n.receivedShardBytes
 	}
 	limit := maxBatchBytes + int(s.computePeakByteRate()*n.farDuration.Seconds()/4)
@@ -168,13 +168,13 @@ func (s *simulator) checkDelivery(n *node) {
 	if len(s.chain) > 0 {
 		blockAge -= s.chain[len(s.chain)-1].certifiedTime
 	}
-	if n.isUnheard && n.statistics.SubmissionCount > 0 && n.deliveryErr == nil && blockAge < 3*roundInterval/2 {
-		n.unheardTime += sampleInterval
+	if n.isOutboundIsolated && n.statistics.SubmissionCount > 0 && n.deliveryErr == nil && blockAge < 3*roundInterval/2 {
+		n.isolatedTime += sampleInterval
 	} else {
-		n.unheardTime = 0
+		n.isolatedTime = 0
 	}
-	if n.unheardTime > unheardDetectionTime {
-		s.reportViolation(CheckCannotDeliver, "validator %d has accepted transfers for %v while nobody hears it", n.ID, n.unheardTime)
+	if n.isolatedTime > isolationDetectionTime {
+		s.reportViolation(CheckCannotDeliver, "validator %d has accepted transfers for %v while nobody hears it", n.ID, n.isolatedTime)
 	}
 	if blockAge > 4*roundInterval && n.getLag() == 0 && n.deliveryErr != nil {
 		s.reportViolation(CheckCannotDeliver, "validator %d sends its clients away from a halted ledger: %v", n.ID, n.deliveryErr)

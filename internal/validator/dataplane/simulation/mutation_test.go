@@ -73,8 +73,8 @@ var controls = []struct {
 		"TestLaggingValidatorSaysSoAndUnsubscribes", CheckCannotDeliver,
 	},
 	{
-		"refusal_while_unheard", "sending.go", "case c.window.isUnheard():", "case false:",
-		"TestUnheardValidatorSendsItsClientsElsewhere", CheckCannotDeliver,
+		"refusal_while_outbound_isolated", "sending.go", "case c.window.isOutboundIsolated():", "case false:",
+		"TestOutboundIsolatedValidatorSendsItsClientsElsewhere", CheckCannotDeliver,
 	},
 }
 

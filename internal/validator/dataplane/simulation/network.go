@@ -142,7 +142,7 @@ func (s *simulator) routePackets(b *subnet) {
 
 // canHear reports whether no partition drops what sender sends to n.
 func (n *node) canHear(sender *node) bool {
-	return n.isPartitioned == sender.isPartitioned && (n.isUnheard || !sender.isUnheard)
+	return n.isPartitioned == sender.isPartitioned && (n.isOutboundIsolated || !sender.isOutboundIsolated)
 }
 
 func (n *node) sharesSite(other *node) bool { return n.simulator.HasSites && n.firm == other.firm }

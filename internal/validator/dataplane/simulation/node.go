@@ -29,7 +29,7 @@ type node struct {
 	now          time.Duration
 	isGateway    bool
 
-	isPartitioned, isUnheard, isPaused bool
+	isPartitioned, isOutboundIsolated, isPaused bool
 	// isByzantine holds for the whole run, and attack only while it misbehaves.
 	isByzantine bool
 	attack      *attack

@@ -11,7 +11,7 @@ import (
 const probeTime, outageTime = 2400 * time.Millisecond, 4 * time.Second
 
 // connectivity decides which validators hear one.
-type connectivity struct{ isStopped, isPartitioned, isUnheard bool }
+type connectivity struct{ isStopped, isPartitioned, isOutboundIsolated bool }
 
 // reachability changes only between two steps.
 type reachability struct {
@@ -43,7 +43,7 @@ func (n *node) canReach(other *node) bool {
 // recordConnectivity runs after applyFaults.
 func (s *simulator) recordConnectivity() {
 	for _, n := range s.nodes {
-		current := connectivity{isStopped: !n.isRunning(), isPartitioned: n.isPartitioned, isUnheard: n.isUnheard}
+		current := connectivity{isStopped: !n.isRunning(), isPartitioned: n.isPartitioned, isOutboundIsolated: n.isOutboundIsolated}
 		if current != n.connectivity && current != (connectivity{}) {
 			n.faultTime = s.now
 		}

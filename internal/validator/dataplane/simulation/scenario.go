@@ -98,9 +98,9 @@ type FaultKind string
 // Faults of honest validators.
 const (
 	FaultPartition FaultKind = "partition"
-	// FaultUnheard drops what the targets send to the others.
-	FaultUnheard FaultKind = "unheard"
-	FaultPause   FaultKind = "pause"
+	// FaultOutboundIsolation drops what the targets send to the others.
+	FaultOutboundIsolation FaultKind = "outbound_isolation"
+	FaultPause             FaultKind = "pause"
 	// FaultKill restarts the targets with their applied blocks and no pending batch.
 	FaultKill FaultKind = "kill"
 	// FaultFreezeBatchers pauses each validator for freezeDuration once it is known as a batcher, up to StakeShare at once.

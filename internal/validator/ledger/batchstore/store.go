@@ -109,6 +109,19 @@ func (s *Store) GetBatch(hash protocol.Hash) ([]byte, error) {
 	return encoded, s.reportRecordDamage(held.record, err)
 }
 
+// LoadBatch is GetBatch for the parsed batch. It does not parse a pending one again.
+func (s *Store) LoadBatch(hash protocol.Hash) (*protocol.Batch, error) {
+	held := s.table.findBatch(hash)
+	switch {
+	case held.pending != nil:
+		return held.pending.Batch, nil
+	case held.record == nil:
+		return nil, fmt.Errorf("batch %s: %w", hash, blocklog.ErrNotFound)
+	}
+	batch, err := s.parseStoredBatch(held.record)
+	return batch, s.reportRecordDamage(held.record, err)
+}
+
 // reportRecordDamage returns err unless it is damage. The batch then counts as missing, and the result is a
 // *blocklog.DamageError for a certified batch, and blocklog.ErrNotFound for any other.
 func (s *Store) reportRecordDamage(record *batchRecord, err error) error {
