@@ -44,9 +44,9 @@ func newArchiveFixture(t *testing.T) (*fixture, [2]protocol.TransferID) {
 	var archiver sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
 	archiver.Go(func() { f.ledger.Archiver.RunHistory(ctx, trustingPeers{}, slog.New(slog.DiscardHandler)) })
-	require.WaitUntil(t, "two segments are archived", func() bool {
+	require.WaitUntil(t, "the floor is above the second segment", func() bool {
 		f.commitBlock()
-		return f.ledger.Archiver.GetHistoryStatus().FloorHeight >= 2*f.getSegmentBlocks()
+		return f.ledger.Archiver.GetHistoryStatus().FloorHeight > 2*f.getSegmentBlocks()
 	})
 	cancel()
 	archiver.Wait()
