@@ -90,6 +90,8 @@ type Resource struct {
 	Remaining int64 `json:"remaining"`
 	Capacity  int64 `json:"capacity"`
 	IsLow     bool  `json:"low"`
+	// Firm, unless nil, is the firm whose payments Remaining counts. A server uses it to select the readers, and does not send it.
+	Firm *protocol.FirmID `json:"-"`
 }
 
 // Values of Resource.Name, each of which states its unit.

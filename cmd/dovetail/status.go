@@ -25,9 +25,8 @@ func newStatusCommand() *cobra.Command {
 changes, equivocators, releases, and resources that are running out. If the ledger is not advancing, it says
 why. Details need operator access or an access key.
 
-With several validators, the first that is current answers, or else the one with the latest block. If all
-are catching up, the details are shown without a height, and need operator access or a key in the
-validator's monitoring_keys.
+With several validators, the first that is current answers, or else the one with the latest block. The
+details of one that is catching up or cut off need operator access or a key in its monitoring_keys.
 
 Exit status: 0 if the ledger advances; 1 if it does not, or no validator shows its head; 3 if the
 validator holds proof of a fork.`,

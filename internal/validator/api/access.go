@@ -24,7 +24,7 @@ type caller struct {
 	// isObserver accompanies isOperator for an observer's key, on the routes that admit one.
 	isObserver bool
 	isMember   bool
-	// isMonitor is set only on a monitoring route, while the validator is catching up.
+	// isMonitor is set only on a monitoring route or the status, while the validator is not current.
 	isMonitor bool
 	firm      protocol.FirmID // of a member, or observerOwner
 	limits    *callerLimits
@@ -60,12 +60,26 @@ func (s *Server) identifyCaller(route *route, origin *connection) caller {
 	return caller{limits: s.limits.getHostLimits(origin.address)}
 }
 
-// identifyRouteCaller is identifyCaller, but accepts a monitoring key while the registry may be of any age.
+// identifyRouteCaller is identifyCaller, but while the registry may be of any age it accepts a monitoring key, and no access key.
 func (s *Server) identifyRouteCaller(route *route, c *call) caller {
-	if route.isMonitoring() && c.isCatchingUp() && hasListedKey(c.connection, s.monitoringKeys) {
+	if c.registryErr != nil && (route.isMonitoring() || route.path == statusPath) && s.hasMonitoringKey(c.connection) {
 		return caller{isMonitor: true, limits: &s.limits.monitor}
 	}
-	return s.identifyCaller(route, c.connection)
+	identity := s.identifyCaller(route, c.connection)
+	if c.registryErr != nil && identity.isMember {
+		return caller{limits: identity.limits}
+	}
+	return identity
+}
+
+// hasMonitoringKey excludes a listed key whose revocation the ledger has.
+func (s *Server) hasMonitoringKey(origin *connection) bool {
+	if !hasListedKey(origin, s.monitoringKeys) {
+		return false
+	}
+	key, _ := findClientKey(origin.tls)
+	isRetired, err := s.ledger.IsKeyRetired(key[:])
+	return err != nil || !isRetired // The diagnosis is needed most when the storage fails.
 }
 
 // findClientKey returns the Ed25519 key of the client's certificate.
@@ -135,11 +149,14 @@ func (s *Server) isValidatorOwner(c *call) bool {
 	return c.isMember && c.firm == validators[*self].Firm
 }
 
-// recheckAccess fails once the access key of a member's request is revoked. A revocation is permanent, so a success covers
+// recheckAccess fails once the access key of a member's request is revoked, or may be. A revocation is permanent, so a success covers
 // everything that the request has read so far. Each write of a response calls it.
 func (c *call) recheckAccess() error {
 	if !c.needsAccessKey {
 		return nil
+	}
+	if err := readFreshness(c.backend).Err; err != nil {
+		return err
 	}
 	if registry := c.connection.table.getRegistry(); registry != c.checkedRegistry {
 		if _, isMember := findAccessFirm(c.connection.tls, registry); !isMember {

@@ -132,21 +132,27 @@ func TestNoRouteAnswersAKeyThatIsRevokedAfterItsRequestWasAdmitted(t *testing.T)
 		t.Run(listed.path, func(t *testing.T) {
 			f := newFixture(t)
 			example, key := f.listRouteExamples()[index], f.secrets.Firms[0].Access
-			revocation, delayed := f.signRevocation(protocol.RoleAccess, key), listed
-			delayed.handle = func(s *Server, c *call) error {
-				f.commitBlock(revocation)
-				return listed.handle(s, c)
-			}
-			f.server.mux.Handle("delayed.example"+listed.path, f.server.wrapHandler(func(c *call) error { return f.server.serveRoute(&delayed, c) }))
-			request := require.Value(http.NewRequest(example.method, f.tlsURL+example.target, example.openBody()))
-			request.Host = "delayed.example"
-			// HTTP/1.1 sends a changed Host on a connection to the fixture's own listener.
-			connection := f.dialMember(0)
-			f.check(request.Write(connection))
-			response, err := http.ReadResponse(bufio.NewReader(connection), request)
-			f.check(err)
-			defer response.Body.Close()
-			expectEqual(t, "status", response.StatusCode, http.StatusUnauthorized)
+			revocation := f.signRevocation(protocol.RoleAccess, key)
+			expectEqual(t, "status", f.requestWithDelay(&example, func() { f.commitBlock(revocation) }), http.StatusUnauthorized)
 		})
 	}
+}
+
+// requestWithDelay returns the status of firm 0's request, whose handler starts with afterAdmission. It needs a new route for each call.
+func (f *fixture) requestWithDelay(example *routeExample, afterAdmission func()) int {
+	delayed := example.route
+	delayed.handle = func(s *Server, c *call) error {
+		afterAdmission()
+		return example.handle(s, c)
+	}
+	f.server.mux.Handle("delayed.example"+example.path, f.server.wrapHandler(func(c *call) error { return f.server.serveRoute(&delayed, c) }))
+	request := require.Value(http.NewRequest(example.method, f.tlsURL+example.target, example.openBody()))
+	request.Host = "delayed.example"
+	// HTTP/1.1 sends a changed Host on a connection to the fixture's own listener.
+	connection := f.dialMember(0)
+	f.check(request.Write(connection))
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	f.check(err)
+	defer response.Body.Close()
+	return response.StatusCode
 }

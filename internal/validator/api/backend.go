@@ -29,7 +29,7 @@ type Freshness struct {
 	// IsBehind reports that a later block is known to be certified.
 	IsBehind bool
 	// Err is the reason why the ledger may be advancing without this validator, or nil. The API then
-	// shows the head only to requests with allow_stale.
+	// accepts no access key, and shows the head only to requests with allow_stale.
 	Err error
 }
 

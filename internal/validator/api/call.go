@@ -31,6 +31,7 @@ const (
 // call is one request and its response.
 type call struct {
 	caller
+	backend     Backend
 	writer      http.ResponseWriter
 	request     *http.Request
 	query       url.Values
@@ -40,6 +41,8 @@ type call struct {
 	// needsAccessKey reports that the response is only for a current access key. checkedRegistry is the latest that had it.
 	needsAccessKey  bool
 	checkedRegistry *registry.Registry
+	// registryErr is the reason why the registry may hold a revoked access key or lack a new one, or nil. No part of the request affects it.
+	registryErr error
 	// gateErr is the reason why the request may not see the head, or nil.
 	gateErr error
 	// staleMillis is the age of the head if that may not be current, and otherwise 0.

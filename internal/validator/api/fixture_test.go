@@ -120,6 +120,7 @@ func (b *testBackend) Diagnose() (diagnosis client.Diagnosis) {
 		diagnosis = client.Diagnosis{
 			Validator: new(protocol.ValidatorID(0)), State: "voting", Round: 7, Causes: []string{"firm 1 is unreachable"},
 			UnreachableFirms: []client.UnreachableFirm{{Firm: 1, Name: "one"}}, Equivocators: []protocol.ValidatorID{2},
+			Resources: []client.Resource{{Name: client.ResourceDisk}, {Name: client.ResourceAgentLimit, Firm: new(protocol.FirmID(3))}},
 		}
 	})
 	return diagnosis

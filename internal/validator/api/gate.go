@@ -13,40 +13,42 @@ const (
 	gateNever                       // shows nothing of the ledger's head
 )
 
-// updateGate sets c.gateErr and c.staleMillis. It precedes the reads of the ledger, so that a head
+// readFreshness returns the backend's freshness, whose Err is a problem unless the head is known to be the ledger's.
+func readFreshness(backend Backend) Freshness {
+	if !backend.MayShowHead() {
+		return Freshness{Err: newProblem(wire.CodeCatchingUp, "this validator has not caught up since it started; %s", diagnosisAdvice)}
+	}
+	freshness := backend.GetFreshness()
+	if freshness.Err != nil {
+		freshness.Err = newProblem(wire.CodeUnavailable, "this validator's ledger is not current: %v; use another validator; %s", freshness.Err, diagnosisAdvice)
+	}
+	return freshness
+}
+
+const diagnosisAdvice = "/v1/diagnosis has details, for its operator and its monitoring_keys"
+
+// updateGate sets c.registryErr, c.gateErr and c.staleMillis. It precedes the reads of the ledger, so that a head
 // read afterwards is at least the one that opened the gate.
 func (s *Server) updateGate(c *call) {
-	c.gateErr, c.staleMillis = nil, 0
-	if !s.backend.MayShowHead() {
-		c.gateErr = newProblem(wire.CodeCatchingUp, "this validator has not caught up since it started; /v1/diagnosis has details, for its operator and its monitoring_keys")
-		return
+	freshness := readFreshness(s.backend)
+	c.registryErr, c.gateErr, c.staleMillis = freshness.Err, freshness.Err, 0
+	if c.allowsStale && !c.needsAccessKey && wire.GetCode(freshness.Err) == wire.CodeUnavailable {
+		c.gateErr = nil
 	}
-	freshness := s.backend.GetFreshness()
-	if freshness.Err != nil && !c.allowsStale {
-		c.gateErr = newProblem(wire.CodeUnavailable, "this validator's ledger is not current: %v; use another validator", freshness.Err)
-		return
-	}
-	if freshness.IsStalled || freshness.Err != nil {
+	if c.gateErr == nil && (freshness.IsStalled || freshness.Err != nil) {
 		c.staleMillis = max(freshness.HeadAge.Milliseconds(), 1)
 	}
 }
 
-// checkGate returns c.gateErr if the route needs an open gate for this caller.
-func (s *Server) checkGate(route *route, c *call) error {
-	// A registry that is behind may hold a revoked access key, or lack a new one.
-	needsRegistry := !route.isPublic && c.connection.tls != nil && !c.isObserver
-	switch {
-	case c.gateErr == nil || c.isMonitor || route.gate != gateAlways && !needsRegistry:
-		return nil
-	case route.isMonitoring() && c.isMember && !c.isCatchingUp():
-		// The validator has been current since its start, and these routes explain why it no longer is.
-		return nil
+// checkGate returns an error if the route needs a current registry or an open gate for this caller.
+func (c *call) checkGate(route *route) error {
+	if needsRegistry := !route.isPublic && c.connection.tls != nil && !c.isObserver && !c.isMonitor; needsRegistry {
+		return c.registryErr
+	} else if route.gate == gateAlways {
+		return c.gateErr
 	}
-	return c.gateErr
+	return nil
 }
-
-// isCatchingUp follows updateGate.
-func (c *call) isCatchingUp() bool { return wire.GetCode(c.gateErr) == wire.CodeCatchingUp }
 
 // isMonitoring reports whether r describes the validator itself, and needs a credential.
 func (r *route) isMonitoring() bool { return r.gate == gateNever && !r.isPublic }

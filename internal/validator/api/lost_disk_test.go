@@ -24,7 +24,7 @@ func TestKeyOfAnUnconfirmedRegistryReadsNothing(t *testing.T) {
 		f.expectProblem(f.request(owner, path, nil), client.CodeCatchingUp)
 		f.expectProblem(f.request(other, path, nil), client.CodeCatchingUp)
 	}
-	f.backend.update(func() { f.backend.isGated, f.backend.freshness = false, cutOffFreshness })
+	f.backend.update(func() { f.backend.isGated, f.backend.freshness = false, haltedFreshness })
 	expectEqual(t, "another firm's status once the validator has caught up", f.request(other, "/v1/diagnosis", nil).status, http.StatusOK)
 	expectEqual(t, "owner's status once the validator has caught up", f.request(owner, metricsPath, nil).status, http.StatusOK)
 }

@@ -137,7 +137,7 @@ func (s *Server) wrapHandler(handle func(*call) error) http.Handler {
 		}()
 		writer.Header()[wire.HeaderNetwork] = s.networkText
 		writer.Header().Set("Cache-Control", "no-store")
-		c := &call{writer: writer, request: request, connection: getConnection(request)}
+		c := &call{backend: s.backend, writer: writer, request: request, connection: getConnection(request)}
 		c.runMetered(func() {
 			if err := handle(c); err != nil {
 				// An error, such as an absence, can show the ledger too.
@@ -168,7 +168,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	defer requests.release(1)
 	defer c.releaseStream()
 	defer c.worker.release()
-	if err := s.checkGate(route, c); err != nil {
+	if err := c.checkGate(route); err != nil {
 		return err
 	}
 	if err := s.authenticateCaller(route, c); err != nil {

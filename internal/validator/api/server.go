@@ -54,7 +54,7 @@ type Config struct {
 	MemoryBytes int
 	// OperatorUserIDs are the local users with operator access on a listener without TLS. The default is root and this process's user.
 	OperatorUserIDs []int
-	// MonitoringKeys read the diagnosis, versions, evidence and metrics over TLS until the validator has caught up. No access key does.
+	// MonitoringKeys read the diagnosis, versions, evidence and metrics over TLS while the validator is not current. No access key does.
 	MonitoringKeys []protocol.PublicKey
 	// Observers, unless nil, lets observers follow this server.
 	Observers *ObserverSource

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,12 +59,24 @@ func (s *Server) getStatus(c *call) error {
 		RoundIntervalMillis: s.genesis.Parameters.GetRoundInterval(&head.Header).Milliseconds(),
 	}
 	if !c.isPublic() {
-		status.Node = new(s.readDiagnosis())
+		status.Node = s.readCallerDiagnosis(c)
 	}
 	return c.writeJSON(http.StatusOK, &status)
 }
 
-func (s *Server) getDiagnosis(c *call) error { return c.writeJSON(http.StatusOK, s.readDiagnosis()) }
+func (s *Server) getDiagnosis(c *call) error {
+	return c.writeJSON(http.StatusOK, s.readCallerDiagnosis(c))
+}
+
+// readCallerDiagnosis omits the resources that count the payments of a firm to which the caller has no access. The validator's
+// owner has those in the metrics anyway.
+func (s *Server) readCallerDiagnosis(c *call) *wire.Diagnosis {
+	diagnosis := s.readDiagnosis()
+	diagnosis.Resources = slices.DeleteFunc(slices.Clone(diagnosis.Resources), func(resource wire.Resource) bool {
+		return resource.Firm != nil && !c.mayAccess(*resource.Firm) && !s.isValidatorOwner(c)
+	})
+	return &diagnosis
+}
 
 func (s *Server) getVersions(c *call) error {
 	if err := c.chargeReads(len(s.ledger.Head().Registry.Validators) / validatorsPerRead); err != nil {

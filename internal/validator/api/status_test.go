@@ -11,9 +11,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
-// commitGovernance commits a block in which the first proposal settles, with action.
+// commitGovernance commits a block in which the next proposal settles, with action.
 func (f *fixture) commitGovernance(action protocol.Action) {
-	governance := protocol.Governance{Proposal: protocol.Proposal{Expiry: farExpiry, Actions: []protocol.Action{action}}}
+	governance := protocol.Governance{Proposal: protocol.Proposal{Sequence: f.ledger.Head().Registry.GovernanceSequence, Expiry: farExpiry, Actions: []protocol.Action{action}}}
 	for firm, secrets := range f.secrets.Firms {
 		governance.Approvals = append(governance.Approvals, protocol.Approval{
 			Firm: protocol.FirmID(firm), PublicKey: keys.GetPublicKey(secrets.Administration), Signature: signature.Sign(secrets.Administration, governance.Proposal.Digest(f.network)),
@@ -37,4 +37,14 @@ func TestBlockLimitsArePendingUntilTheirEpoch(t *testing.T) {
 		f.commitBlock()
 	}
 	expectEqual(t, "pending changes at the boundary", listChanges(), "")
+}
+
+func TestDiagnosisHasAFirmsResourceOnlyForThatFirmAndTheOwner(t *testing.T) {
+	f := newFixture(t)
+	for firm, expectedCount := range []int{2, 1, 1, 2} {
+		member := f.connectTLS(f.secrets.Firms[firm].Access)
+		expectEqual(t, "resource count of the diagnosis", len(decodeReply[client.Diagnosis](f, f.request(member, "/v1/diagnosis", nil)).Resources), expectedCount)
+		expectEqual(t, "resource count of the status", len(decodeReply[client.Status](f, f.request(member, statusPath, nil)).Node.Resources), expectedCount)
+	}
+	expectEqual(t, "operator's resource count", len(decodeReply[client.Diagnosis](f, f.get("/v1/diagnosis")).Resources), 2)
 }

@@ -29,6 +29,13 @@ func newResource(name, subject string, remaining, capacity int64) client.Resourc
 	return client.Resource{Name: name, Subject: subject, Remaining: remaining, Capacity: capacity, IsLow: remaining < capacity/lowDivisor}
 }
 
+// newPaymentResource returns a resource that the payments of firm use up.
+func newPaymentResource(firm protocol.FirmID, name, subject string, remaining, capacity int64) client.Resource {
+	resource := newResource(name, subject, remaining, capacity)
+	resource.Firm = &firm
+	return resource
+}
+
 // listResources returns what can run out or lapse. Of the firms' keys and account ranges, it has only those that are low.
 func (n *replica) listResources() (resources []client.Resource) {
 	if certificate := n.apiListener.GetCertificate(); certificate != nil {
@@ -78,7 +85,7 @@ func (n *replica) listLedgerResources() []client.Resource {
 		}
 		subject := "firm " + strconv.Itoa(int(firm.ID))
 		if state := allowances.Get(registry.AllowanceKey{Firm: firm.ID}); state.Burst > 0 {
-			resources = append(resources, newResource(client.ResourceAllowance, subject, state.CountRemaining(), int64(state.Burst)))
+			resources = append(resources, newPaymentResource(firm.ID, client.ResourceAllowance, subject, state.CountRemaining(), int64(state.Burst)))
 		}
 		for _, resource := range []client.Resource{
 			countRest(client.ResourceFirmKeys, subject, len(firm.Keys), protocol.MaxFirmKeys),
@@ -93,7 +100,7 @@ func (n *replica) listLedgerResources() []client.Resource {
 		for _, kind := range []protocol.TransferKind{protocol.TransferFunding, protocol.TransferDefunding} {
 			// A read error stops the ledger, which reports it.
 			if total, err := n.ledger.GetAgentTotal(kind, agent.Currency); err == nil {
-				resources = append(resources, newResource(client.ResourceAgentLimit, fmt.Sprintf("%s %s", agent.Currency, kind), int64(agent.DailyLimit-total), int64(agent.DailyLimit)))
+				resources = append(resources, newPaymentResource(agent.Firm, client.ResourceAgentLimit, fmt.Sprintf("%s %s", agent.Currency, kind), int64(agent.DailyLimit-total), int64(agent.DailyLimit)))
 			}
 		}
 	}
