@@ -3,7 +3,6 @@ package paymentcsv
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math/big"
 	"regexp"
 	"slices"
@@ -22,6 +21,12 @@ var totalLabelPattern = regexp.MustCompile(`(?i)^\s*(grand |control )?(totals?|s
 type totalRow struct {
 	line             int
 	currency, amount string
+}
+
+// confirmation is what the controls have shown to be complete.
+type confirmation struct {
+	hasCount   bool
+	currencies map[protocol.Currency]bool
 }
 
 func isTotalRow(cells []string) bool {
@@ -45,7 +50,7 @@ func (p *parser) checkControls(totals money.Totals) error {
 	if count := p.options.ControlCount; count != 0 && count != len(p.rows) {
 		return fmt.Errorf("the file has %d rows, the last on line %d, but --control-count is %d", len(p.rows), p.rows[len(p.rows)-1].Line, count)
 	}
-	unconfirmed := maps.Clone(totals)
+	confirmed := confirmation{hasCount: p.options.ControlCount != 0, currencies: make(map[protocol.Currency]bool)}
 	for _, control := range p.options.ControlTotals {
 		currencyText, amountText, hasCurrency := strings.Cut(control, "=")
 		if !hasCurrency {
@@ -55,23 +60,28 @@ func (p *parser) checkControls(totals money.Totals) error {
 		if err != nil {
 			return fmt.Errorf("--control-total %.40s: %w", control, err)
 		}
-		delete(unconfirmed, currency)
+		confirmed.currencies[currency] = true
 	}
 	for _, row := range p.totalRows {
 		currency, err := p.compareTotal(totals, row.currency, row.amount)
 		if err != nil {
 			return LineErrors{{row.line, "the Total row: " + err.Error()}}
 		}
-		delete(unconfirmed, currency)
+		confirmed.currencies[currency] = true
 	}
-	p.hasControl = p.options.ControlCount != 0 || len(p.options.ControlTotals)+len(p.totalRows) > 0
 	for _, t := range p.titles {
-		if err := p.checkTitleControls(t, totals, unconfirmed); err != nil {
-			return LineErrors{{t.line, err.Error()}}
+		for _, value := range t.listLabeledNumbers() {
+			if err := p.checkTitleControl(value, totals, &confirmed); err != nil {
+				return LineErrors{{t.line, err.Error()}}
+			}
 		}
 	}
+	p.hasControl = confirmed.hasCount || len(confirmed.currencies) == len(totals)
 	var lineErrors LineErrors
-	for currency := range unconfirmed {
+	for currency := range totals {
+		if confirmed.currencies[currency] {
+			continue
+		}
 		if len(p.options.ControlTotals) > 0 {
 			return fmt.Errorf("the file has rows in %s, but no --control-total %[1]s=AMOUNT", currency)
 		}

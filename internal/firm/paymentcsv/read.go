@@ -72,7 +72,7 @@ type File struct {
 	HasDerivedIDs bool
 	// Days has every day that a row's payment date can mean, in ascending order, or is nil.
 	Days []Day
-	// HasControl is true if a count or total of a flag, a title or a Total row confirms that no row is lost.
+	// HasControl is true if a count, or a total for every currency, confirms that no row is lost.
 	HasControl bool
 
 	hasMajorUnits bool

@@ -3,10 +3,8 @@ package paymentcsv
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -14,7 +12,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// The grammar of docs/payments.md, "Controls". A label starts a cell, and its value ends one. Any other title is text.
+// The grammar of docs/payments.md, "Controls". A label starts a cell, and its value ends one. A title without a label is text.
 const (
 	cellStart = `(?:^ *#?|[,;\t|]) *`
 	// cellEnd also accepts a remark in parentheses.
@@ -23,23 +21,24 @@ const (
 	valueSeparator = `[ :=,;\t|]+`
 	countLabel     = `(?i:(?:(?:control|row|record|payment) ?)?count|number of (?:rows|records|payments))`
 	totalLabel     = `(?i:(?:(?:control|grand|batch) ?)?(?:total|sum)(?: ?amount)?)`
-	dateLabel      = `(?i:(?:payment|pay|value|execution|settlement) ?date)`
 	groupedInteger = `\d{1,3}(?:[,.' ]\d{3})+`
+	decimalNumber  = groupedInteger + `(?:[.,]\d+)?\b|\d+(?:[.,]\d+)?`
 )
 
 var (
+	// labeledNumberPattern matches a control's label and the first number of its value, in any form. A later cell that starts with
+	// a word is no value. It captures the text from the label to the number's end, a currency in the label, an explicit separator with
+	// what follows it, and the number.
+	labeledNumberPattern = regexp.MustCompile(cellStart + `((?:` + countLabel + `|` + totalLabel + `)(?: +\(?([A-Z]{3})\)?)?` +
+		`(?:( *[:=][^\d,;\t|]*|[ :=]*[,;\t|][^\pL\d]*(?:(?:[A-Z]{3}|\pL{1,2}\p{Sc})[^\pL\d]*)?)| [^\pL\d,;\t|]*)(` + decimalNumber + `))`)
 	// countPattern captures the count.
-	countPattern = regexp.MustCompile(cellStart + countLabel + valueSeparator + `(` + groupedInteger + `|\d+)` + cellEnd)
+	countPattern = regexp.MustCompile(`^` + countLabel + valueSeparator + `(` + groupedInteger + `|\d+)` + cellEnd)
 	// totalPattern captures the currency before the amount, the amount, and the currency after it.
-	totalPattern = regexp.MustCompile(cellStart + totalLabel + valueSeparator + `(?:\(?([A-Z]{3})\)?(?:` + valueSeparator + `)?)?(?:\p{Sc} ?)?` +
-		`(` + groupedInteger + `(?:[.,]\d+)?|\d+(?:[.,]\d+)?)(?: ?\p{Sc}| ?([A-Z]{3}))?` + cellEnd)
-	// datePattern captures the date, which may have a comma after its weekday and before its year.
-	datePattern           = regexp.MustCompile(cellStart + dateLabel + valueSeparator + `(?:(?i:mon|tue|wed|thu|fri|sat|sun)\pL*, )?([^,;\t|(]+(?:, \d{4})?)`)
+	totalPattern = regexp.MustCompile(`^` + totalLabel + valueSeparator + `(?:\(?([A-Z]{3})\)?(?:` + valueSeparator + `)?)?(?:\p{Sc} ?)?` +
+		`(` + decimalNumber + `)(?: ?\p{Sc}| ?([A-Z]{3}))?` + cellEnd)
 	groupedIntegerPattern = regexp.MustCompile(`^` + groupedInteger + `$`)
+	groupedNumberPattern  = regexp.MustCompile(`^` + groupedInteger + `\b`)
 	unquotedCellPattern   = regexp.MustCompile(`^\D*,\d`)
-	numberInProsePattern  = regexp.MustCompile(`^\d,[\d.,]*\d +\pL`)
-	// dateWordPattern splits a date into numbers and month abbreviations, which covers 15th, Sept and 15FEB2027.
-	dateWordPattern = regexp.MustCompile(`(?i)\d+|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`)
 
 	titleReplacer = strings.NewReplacer(`"`, " ", "_", " ", "\u2019", "'")
 )
@@ -50,62 +49,96 @@ type title struct {
 	text string
 }
 
-// findValues returns the submatches of each match of pattern. Two matches may share the delimiter between their cells.
-func (t title) findValues(pattern *regexp.Regexp) (values [][]string) {
-	text := titleReplacer.Replace(norm.NFKC.String(t.text))
-	for {
-		location := pattern.FindStringIndex(text)
-		if location == nil {
-			return values
-		}
-		// The comma of "Total 1,000 employees" ends no cell, unlike the second one of "Count,2,5 January".
-		if unquotedCellPattern.MatchString(text[location[0]:]) || !numberInProsePattern.MatchString(text[location[1]-2:]) {
-			values = append(values, pattern.FindStringSubmatch(text)[1:])
-		}
-		text = text[location[1]:]
-	}
+func (t title) normalizeText() string { return titleReplacer.Replace(norm.NFKC.String(t.text)) }
+
+// labeledNumber is a count's or a total's label whose value has a number.
+type labeledNumber struct {
+	// text is the title from the label on, and cell its part up to the end of the number's cell.
+	text, cell string
+	number     string
+	// mayBeProse is true if only spaces are between the label and an integer, as in "Total 2027 bonus payments".
+	mayBeProse bool
 }
 
-// checkDate refuses a title that states a future payment date.
-func (t title) checkDate(now time.Time) error {
-	for _, value := range t.findValues(datePattern) {
-		text := strings.TrimSpace(value[0])
-		readings := listDateReadings(text, true, now.Location())
-		if len(readings) == 0 {
-			readings = listDateReadings(strings.Join(dateWordPattern.FindAllString(text, -1), " "), true, now.Location())
-		}
-		if slices.ContainsFunc(readings, now.Before) {
-			return fmt.Errorf("line %d: the payment date %.40q can mean a future date, but the rows would be paid now; run the file when it is due, or write a past date as YYYY-MM-DD", t.line, text)
-		}
-	}
-	return nil
-}
-
-// checkTitleControls compares the counts and totals of a title with the rows, and removes from unconfirmed the currencies that it confirms.
-func (p *parser) checkTitleControls(t title, totals, unconfirmed money.Totals) error {
-	for _, value := range t.findValues(countPattern) {
-		if count, err := strconv.Atoi(removeGroupSeparators(value[0])); err != nil || count != len(p.rows) {
-			return fmt.Errorf("the title states the count %.40q, but the file has %d rows, the last on line %d", value[0], len(p.rows), p.rows[len(p.rows)-1].Line)
-		}
-		p.hasControl = true
-	}
-	for _, value := range t.findValues(totalPattern) {
-		currencyText, amountText := value[0]+value[2], value[1]
-		if currencyText != "" && !isKnownCurrency(currencyText) {
+func (t title) listLabeledNumbers() (values []labeledNumber) {
+	text := t.normalizeText()
+	for _, indexes := range labeledNumberPattern.FindAllStringSubmatchIndex(text, -1) {
+		if indexes[4] >= 0 && !isKnownCurrency(text[indexes[4]:indexes[5]]) {
 			continue // as in "Total YTD: 43200.00"
 		}
-		currency, err := p.compareTotal(totals, currencyText, amountText)
-		// 3,600 can also be 3.6, but a file that has lost rows cannot match the higher reading.
-		if exponent, _ := money.GetExponent(currency); err != nil && exponent < 3 && groupedIntegerPattern.MatchString(amountText) {
-			currency, err = p.compareTotal(totals, currencyText, removeGroupSeparators(amountText))
+		number, cellEndIndex := text[indexes[8]:indexes[9]], indexes[9]+strings.IndexAny(text[indexes[9]:]+",", ",;\t|")
+		values = append(values, labeledNumber{
+			text: text[indexes[2]:], cell: strings.TrimSpace(text[indexes[2]:cellEndIndex]), number: number,
+			mayBeProse: indexes[4] < 0 && indexes[6] < 0 && isInteger(number),
+		})
+	}
+	return values
+}
+
+// checkTitleControl compares value with the rows, and adds to confirmed what it confirms. A value in another form than the grammar's
+// confirms nothing, and is refused unless its number is the count or a total.
+func (p *parser) checkTitleControl(value labeledNumber, totals money.Totals, confirmed *confirmation) error {
+	// The comma of "Total 1,000 employees" ends no cell, unlike the second one of "Count,2,120 payments".
+	isWholeCell := func(number string) bool {
+		return number == value.number || !groupedNumberPattern.MatchString(value.number) || unquotedCellPattern.MatchString(value.text)
+	}
+	var number string
+	var err error
+	if match := countPattern.FindStringSubmatch(value.text); match != nil && isWholeCell(match[1]) {
+		number = match[1]
+		if err = p.compareTitleCount(number); err == nil {
+			confirmed.hasCount = true
+			return nil
 		}
-		if err != nil {
-			return fmt.Errorf("the title states the total %.40q: %w", amountText, err)
+	} else if match := totalPattern.FindStringSubmatch(value.text); match != nil && isWholeCell(match[2]) {
+		if currencyText := match[1] + match[3]; currencyText == "" || isKnownCurrency(currencyText) {
+			number = match[2]
+			var currency protocol.Currency
+			if currency, err = p.compareTitleTotal(totals, currencyText, number); err == nil {
+				confirmed.currencies[currency] = true
+				return nil
+			}
 		}
-		p.hasControl = true
-		delete(unconfirmed, currency)
+	}
+	switch {
+	case number != value.number && (value.mayBeProse && err == nil || p.isCountOrTotal(totals, value.number)):
+		return nil
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("the title states %.60q, whose number is neither the file's count nor a total; write it as \"Count: 2\" or \"Total: 1314.50 USD\", or remove the label", value.cell)
+}
+
+func (p *parser) compareTitleCount(number string) error {
+	if count, err := strconv.Atoi(removeGroupSeparators(number)); err != nil || count != len(p.rows) {
+		return fmt.Errorf("the title states the count %.40q, but the file has %d rows, the last on line %d", number, len(p.rows), p.rows[len(p.rows)-1].Line)
 	}
 	return nil
+}
+
+func (p *parser) compareTitleTotal(totals money.Totals, currencyText, amountText string) (protocol.Currency, error) {
+	currency, err := p.compareTotal(totals, currencyText, amountText)
+	// 3,600 can also be 3.6, but a file that has lost rows cannot match the higher reading.
+	if exponent, _ := money.GetExponent(currency); err != nil && exponent < 3 && groupedIntegerPattern.MatchString(amountText) {
+		currency, err = p.compareTotal(totals, currencyText, removeGroupSeparators(amountText))
+	}
+	if err != nil {
+		return currency, fmt.Errorf("the title states the total %.40q: %w", amountText, err)
+	}
+	return currency, nil
+}
+
+func (p *parser) isCountOrTotal(totals money.Totals, number string) bool {
+	for currency := range totals {
+		if _, err := p.compareTitleTotal(totals, currency.String(), number); err == nil {
+			return true
+		}
+	}
+	return isInteger(number) && p.compareTitleCount(number) == nil
+}
+
+func isInteger(number string) bool {
+	return money.IsDigits(number) || groupedIntegerPattern.MatchString(number)
 }
 
 func isKnownCurrency(text string) bool {

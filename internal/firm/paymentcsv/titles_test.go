@@ -3,6 +3,7 @@ package paymentcsv
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 // titleTestRows has 2 rows with a total of 1314.50 USD, and titleTestResult is what checkReadCases expects of them.
@@ -22,6 +23,7 @@ func TestLabeledTitleIsAControl(t *testing.T) {
 		"Total: 1314.50", "Total 1,314.50", "TOTAL:,1314.5", `Total amount,"1,314.50 USD"`, "Total,,USD,1314.50", "Grand total (USD): 1.314,50", "control_sum=1314.50",
 		"Total: USD 1\u00a0314,50", "Total: 1\u202f314,50", "Total: 1\u2019314.50", "Total: $1,314.50", "Total: 1314.50 (2 payments)", "Total;1314.50;Count;2",
 		"Total,1314.50,2", "Total,1314.50,2 payments", "Count,2,5 January 2027", "Payroll January,Total: 1314.50", "Account,4711,Total,1314.50",
+		"Total: 1314.50,2 payments", "Count: 2,10 January 2020", "Control total: 1314.50,2020 payroll", "Total: 1314.50,120 staff", "Count 2,5 January", "Count,2,120 staff",
 	} {
 		for _, lines := range listTitleVariants(title) {
 			checkReadCases(t, []readCase{
@@ -54,7 +56,7 @@ func TestAnyOtherTitleIsText(t *testing.T) {
 		"Payroll January 2027", "Studio 54 payments", "Acme 5 payments", "5 payments awaiting release", "Supplier payments Q4,3600.00", "Payments: 3",
 		"YTD payments,USD,43200.00", "Total for 31 December,3600.00", "Total YTD: 43200.00", "YTD total: 43200.00", "Subtotal: 80.00", "Account 4711 total",
 		"TotalEnergies payroll 2027", "Total Wine & More", "Total 2027 bonus payments", "Count Basie Center 2027", "Discount: 5", "Total: n/a", "Total 1,000 employees", "Checksum: 12345678",
-		`Total,"1,000 employees"`, "Company,Count,Total\nAcme,5,9000.00", "Payroll for 31 January 2099", "Due 2099-01-31", "Created 2099-01-09T01:00:00Z", "Payment date: next Friday",
+		"1314.50,Total,December 2026", "Company,Count,Total\nAcme,5,9000.00", "Payroll for 31 January 2099", "Due 2099-01-31", "Created 2099-01-09T01:00:00Z", "Payment date: next Friday",
 		"Payment date: 2020-01-05", "Next payment date: 2099-01-31", "From,2027-01-01,To,2027-01-31", "From,F0-1,To,F1-1,Currency,USD", `The "January run`, "sep=,",
 	} {
 		for _, lines := range listTitleVariants(title) {
@@ -75,4 +77,66 @@ func TestLabeledFuturePaymentDateIsRefused(t *testing.T) {
 			checkReadCases(t, []readCase{{lines + majorHeader + titleTestRows, Options{}, "can mean a future date"}})
 		}
 	}
+}
+
+func TestControlInAnotherFormRefusesACutFile(t *testing.T) {
+	for _, title := range []string{
+		"Count: 2 rows", "Count,2 rows", "Total: 2 payments", "Total: 1,314.50 dollars", "Total 1314.50 net", "Total: 1314.50 NET", "Total: 1314.50 usd", "Total: -1314.50",
+		"Total: US$1,314.50", "Total,US$1314.50", "Total: (1,314.50)", "Total USD: 1314.50.", "Total: about 1314.50", "Total: 1314.50 Count: 2", "Total,USD,1314.50 net",
+	} {
+		for _, lines := range listTitleVariants(title) {
+			checkReadCases(t, []readCase{
+				{lines + majorHeader + titleTestRows, Options{}, titleTestResult},
+				{lines + majorHeader + rowStart + "1234.50,a\n", Options{}, "the title states"},
+			})
+		}
+	}
+	checkReadCases(t, []readCase{
+		{`Total,"1,000 employees"` + "\n" + majorHeader + titleTestRows, Options{}, `"Total, 1,000 employees", whose number is neither`},
+		{"Count: 1,000 rows\n" + majorHeader + rowStart + "1234.50,a\n", Options{}, "whose number is neither"},
+		{"Total: 2\n" + majorHeader + titleTestRows, Options{}, "expected 2.00 USD"},
+	})
+}
+
+func TestTotalsConfirmAFileOnlyForEveryCurrency(t *testing.T) {
+	const table = majorHeader + titleTestRows + "F0-1,F1-1,EUR,5.00,c\n"
+	for text, expected := range map[string]bool{
+		table + "Total,,USD,1314.50\n":                       false,
+		"Total USD: 1314.50\n" + table:                       false,
+		"Total USD: 1314.50\n" + table + "Total,,EUR,5.00\n": true,
+		"Count: 3\n" + table + "Total,,USD,1314.50\n":        true,
+	} {
+		if file, err := Read(strings.NewReader(text), Options{BatchName: "test"}); err != nil || file.HasControl != expected {
+			t.Errorf("%q gives the error %v, expected a file with HasControl %t", text, err, expected)
+		}
+	}
+}
+
+func TestNoSpellingOfAFuturePaymentDateIsPaid(t *testing.T) {
+	labels := []string{"Payment date: ", "Payment date,", "Acme;Value date;;", "Pay-date - ", "Execution date (UTC),", "Settlement date: not before ", "Payment date,Friday,"}
+	datedLayouts := []string{"2006-01-02", "2 January 2006", "Jan 2, 2006", "January 2,2006", "02.01.2006", "(2006-01-02)", "02Jan2006"}
+	suffixes := []string{"", " 09:00 UTC", " 00:00:00+00:00", "T09:30Z", " at 9:30 pm CET", " - run 2", " (run 2 of 3)", ",Page 1", " to 2020-02-01"}
+	check := func(title, expected string) {
+		t.Helper()
+		checkReadCases(t, []readCase{{title + "\n" + majorHeader + titleTestRows, Options{}, expected}})
+	}
+	format := func(year int, layout string) string {
+		return time.Date(year, time.January, 25, 0, 0, 0, 0, time.UTC).Format(layout)
+	}
+	for _, label := range labels {
+		for _, suffix := range suffixes {
+			for _, layout := range datedLayouts {
+				check(label+format(2027, layout)+suffix, "line 1: the payment date")
+				check(label+format(2020, layout)+suffix, titleTestResult)
+			}
+			for _, date := range []string{"15 February", "15-Feb", "February 2027", "2027-W07", "1-15 02 2027"} {
+				check(label+date+suffix, "line 1: the payment date")
+			}
+		}
+	}
+	// The time of checkReadCases is 12:00 UTC on that day.
+	check("Payment date: 2027-01-08 13:00 UTC", "can mean a future date")
+	check("Payment date: 2027-01-08 09:00 -05:00", "can mean a future date")
+	check("Payment date: 2027-01-08 13:00 +02:00", titleTestResult)
+	check("Payment date: 2027-01-01 to 2027-01-31", "can mean a future date")
 }
