@@ -135,7 +135,7 @@ func (g *exportGenerator) addBatch(transferCount int, signerFirm protocol.FirmID
 }
 
 func (g *exportGenerator) executeBlock(manifest ...protocol.Hash) *execution.Execution {
-	return require.Value(g.store.Execute(nil, g.store.Head().Header.Timestamp+4000, manifest))
+	return require.Value(g.store.Execute(nil, g.store.Head().Header.Timestamp+4000, 0, manifest))
 }
 
 func (g *exportGenerator) certifyBlock(execution *execution.Execution) *protocol.CertifiedBlock {

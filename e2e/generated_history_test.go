@@ -139,7 +139,7 @@ func generateHistory(t testing.TB, secrets *devnet.Network, path string, blockCo
 	}()
 	for manifest := range manifests {
 		timestamp += interval
-		execution := require.Value(store.Execute(nil, timestamp, manifest))
+		execution := require.Value(store.Execute(nil, timestamp, 0, manifest))
 		require.NoError(t, store.Commit(certifyBlock(secrets, store.Network(), &store.Head().Header, execution), execution))
 	}
 	require.NoError(t, store.Err())

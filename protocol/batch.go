@@ -68,3 +68,14 @@ func ParseBatch(network Network, data []byte) (*Batch, error) {
 	batch.Hash = HashBatch(network, data)
 	return batch, nil
 }
+
+// IsDecodableUnder reports whether every release that can be a peer under rules can decode the batch. If not, a new proposal
+// under rules must not list it. A certified block may, and then skips the transactions of later versions.
+func (b *Batch) IsDecodableUnder(rules *Rules) bool {
+	for index := range b.Transactions {
+		if !b.Transactions[index].isDecodableUnder(rules) {
+			return false
+		}
+	}
+	return true
+}

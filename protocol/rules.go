@@ -65,7 +65,16 @@ type Rules struct {
 	HalvesFirstCommittee bool
 	// BroadcastsSignatureHints lets a validator broadcast a batch with hints for its signatures, which earlier releases cannot parse.
 	BroadcastsSignatureHints bool
+	// EmptiesLateBlocks gives a block from FirstEmptyPeriod on no entry, so it neither releases nor settles a pending transfer.
+	EmptiesLateBlocks bool
+	// SharesAllReleases serves revoked keys and suspended payees before any payer exceeds its share of a block's releases.
+	SharesAllReleases bool
+	// ResumptionWakesQueues examines every queue again after resume_firm.
+	ResumptionWakesQueues bool
 }
+
+// FirstEmptyPeriod is the first period of a round whose new blocks list no batch. Validators prepare those whatever their age.
+const FirstEmptyPeriod = 8
 
 // HasAllowances reports whether execution charges firms' allowances.
 func (r *Rules) HasAllowances() bool { return r.DefaultAllowance != Allowance{} }
@@ -166,5 +175,39 @@ var rulesByVersion = []Rules{
 		HalvesFirstCommittee:          true,
 		CommitsStateTable:             true,
 		BroadcastsSignatureHints:      true,
+	},
+	{
+		LastActionType:                ActionRemoveSupervisor,
+		DefaultBlockLimits:            BlockLimits{Bytes: 40 << 20, BatchCount: HighestBlockBatchCount},
+		BaseEntryLimit:                96 << 10,
+		MinAllowanceMargin:            1<<19 - MaxLedgerEntries,
+		ConsensusMessageFormat:        2,
+		RequiresKeyProofs:             true,
+		FirmWork:                      64,
+		SharedWork:                    1000,
+		ExemptsProposalsFromWorkLimit: true,
+		BoundsCommitteePeriod:         true,
+		AllowsFallbackSeed:            true,
+		CommitsCheckpoints:            true,
+		AllowsReservations:            true,
+		AllowsMessages:                true,
+		AllowsPredecessors:            true,
+		AllowsExtendedTransfers:       true,
+		FallbackSeedCoversAccumulator: true,
+		CommitsState:                  true,
+		PrunesBatches:                 true,
+		CommitsHistory:                true,
+		DefaultAllowance:              Allowance{TransfersPerSecond: 20_000, Burst: 10_000_000},
+		OperationAllowance:            Allowance{TransfersPerSecond: 100, Burst: 100_000},
+		StoresRefillAtChange:          true,
+		PreparesEarly:                 true,
+		AllowsGenesisBlockLimits:      true,
+		CommitsRoundInterval:          true,
+		HalvesFirstCommittee:          true,
+		CommitsStateTable:             true,
+		BroadcastsSignatureHints:      true,
+		EmptiesLateBlocks:             true,
+		SharesAllReleases:             true,
+		ResumptionWakesQueues:         true,
 	},
 }

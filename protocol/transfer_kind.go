@@ -179,6 +179,11 @@ func (t *Transaction) validateKinds(network Network) error {
 // IsSupportedBy reports whether a block with rules gives positions to the transaction's kind, and to those that it returns, and
 // knows its Predecessor.
 func (t *Transaction) IsSupportedBy(rules *Rules) bool {
+	return t.isDecodableUnder(rules) && (t.GetKind() == TransferPlain || rules.AllowsExtendedTransfers)
+}
+
+// isDecodableUnder reports whether every release that can be a peer under rules can decode the transaction.
+func (t *Transaction) isDecodableUnder(rules *Rules) bool {
 	if t.Predecessor != nil && !rules.AllowsPredecessors {
 		return false
 	}
@@ -187,5 +192,5 @@ func (t *Transaction) IsSupportedBy(rules *Rules) bool {
 	if kind == TransferReturn {
 		needsReservations = slices.ContainsFunc(t.Attachments.Originals, func(original OriginalProof) bool { return original.Transfer.Kind.NeedsReservations() })
 	}
-	return kind == TransferPlain || rules.AllowsExtendedTransfers && (rules.AllowsReservations || !needsReservations) && (rules.AllowsMessages || kind != TransferMessage)
+	return (rules.AllowsReservations || !needsReservations) && (rules.AllowsMessages || kind != TransferMessage)
 }

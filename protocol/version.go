@@ -20,6 +20,7 @@ var (
 	Version3 = Version{2}
 	Version4 = Version{3}
 	Version5 = Version{4}
+	Version6 = Version{5}
 )
 
 // ParseVersion returns the version with a decimal number, which this release need not support.

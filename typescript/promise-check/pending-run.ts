@@ -121,7 +121,7 @@ export async function recordPendingHistory(cluster: Cluster, options: PendingRun
     cluster.startValidators(validators);
     await observerPool.startObservers();
     const nodes = [...validators, ...observers];
-    const needsUpgrade = (await recorder.waitForLedgerTime(validators, 0)).body.protocol_version !== PENDING_PROTOCOL_VERSION;
+    const needsUpgrade = ((await recorder.waitForLedgerTime(validators, 0)).body.protocol_version ?? 1) < PENDING_PROTOCOL_VERSION;
     // Observers are new in this release, so the run needs them only after the upgrade.
     await waitForNewBlock(needsUpgrade ? validators : nodes);
     for (const [index, firm] of CONNECTOR_FIRMS.entries()) {

@@ -20,6 +20,7 @@ const RULES_BY_VERSION: readonly Rules[] = [
   { version: 3, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true, halvesFirstCommittee: false },
   { version: 4, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true, halvesFirstCommittee: false },
   { version: 5, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true, halvesFirstCommittee: true },
+  { version: 6, boundsCommitteePeriod: true, allowsFallbackSeed: true, fallbackSeedCoversAccumulator: true, commitsHistory: true, halvesFirstCommittee: true },
 ];
 
 /** The JSON form of a header omits version 1. */

@@ -259,7 +259,7 @@ func (f *fixture) commitBlock(transactions ...*protocol.Transaction) {
 		block.Manifest = append(block.Manifest, batch.Hash)
 	}
 	head := f.ledger.Head()
-	execution := require.Value(f.ledger.Execute(nil, startTime+protocol.Time(head.Header.Height+1)*blockInterval, block.Manifest))
+	execution := require.Value(f.ledger.Execute(nil, startTime+protocol.Time(head.Header.Height+1)*blockInterval, 0, block.Manifest))
 	execution.FillHeader(&block.Header)
 	block.Header.Parent = head.Hash
 	if !f.lacksOwnVote {

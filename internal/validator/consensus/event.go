@@ -50,6 +50,9 @@ type BlockValidated struct {
 	Err error
 	// OmitsOverdueBatch reports that the block omits a batch that the censorship rule requires.
 	OmitsOverdueBatch bool
+	// ListsUndecodableBatch reports a batch that an earlier release with the block's protocol version cannot decode. Such a block
+	// gets a vote only after a PrepareQuorum, which validators of release 0.5 can form, and whose lock no other block can replace.
+	ListsUndecodableBatch bool
 }
 
 // BlockApplied reports that a block is durable and is the new head. The driver sends it for every

@@ -324,6 +324,7 @@ func (c *Core) handleBlockValidated(e BlockValidated) {
 		c.timing.finishExecution(execution{RoundPeriod{Round: r.number}, e.Hash}, c.now)
 		if block := r.findBlock(e.Hash); block != nil && block.validity == validityPending {
 			block.validity, block.omitsOverdueBatch = validityValid, e.OmitsOverdueBatch && block.body.Header.Period < firstReducedPeriod
+			block.listsUndecodableBatch = e.ListsUndecodableBatch
 			if e.Err != nil {
 				block.validity = validityInvalid
 			}
@@ -346,15 +347,15 @@ func (c *Core) isBlockRejected(r *round, block *blockState) bool {
 	if block.body == nil || block.prepared != nil {
 		return false
 	}
-	if r.period.Period >= firstEmptyPeriod && !block.isEmpty() {
+	if block.listsUndecodableBatch || r.period.Period >= firstEmptyPeriod && !block.isEmpty() {
 		return true
 	}
 	header := &block.body.Header
 	if header.Period > r.period.Period || r.epoch.equivocators.Contains(header.Proposer) {
 		return true
 	}
-	// An empty block settles nothing, so no disagreement of clocks can stop the chain.
-	if r.period.Period < firstEmptyPeriod && c.clock.isTooEarly(header.Timestamp) {
+	// With Rules.EmptiesLateBlocks, a block of a later period has no entry, so its age is harmless.
+	if header.Period < firstEmptyPeriod && c.clock.isTooEarly(header.Timestamp) {
 		return true
 	}
 	return header.Timestamp > r.parent.Header.Timestamp+1 && c.clock.isTooLate(header.Timestamp)

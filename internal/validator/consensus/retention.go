@@ -14,7 +14,7 @@ import (
 //  2. From firstEmptyPeriod on, a block without a PrepareQuorum must be empty.
 //  3. A PrepareQuorum of such a period becomes a lock only together with its body, which the record keeps.
 const (
-	firstEmptyPeriod = 8
+	firstEmptyPeriod = protocol.FirstEmptyPeriod
 	// maxRetainedBlocks adds the latest prepared block, for its committee quorum, and the locked one.
 	maxRetainedBlocks = firstEmptyPeriod + 2
 	// From firstReducedPeriod on, each period halves a new block, in case its size made the earlier ones fail.

@@ -73,11 +73,12 @@ const (
 
 // blockState is what is known about one block hash. Only a verified priority or quorum creates one.
 type blockState struct {
-	hash              protocol.Hash
-	body              *protocol.Block
-	validity          validity
-	validationStart   time.Duration
-	omitsOverdueBatch bool
+	hash                  protocol.Hash
+	body                  *protocol.Block
+	validity              validity
+	validationStart       time.Duration
+	omitsOverdueBatch     bool
+	listsUndecodableBatch bool
 	// arrivalTime is that of the block's first proposal, if that shows the proposer's clock.
 	arrivalTime *time.Duration
 	// prepared is the highest PrepareQuorum seen for this block.

@@ -19,10 +19,11 @@ type Batches interface {
 }
 
 // HasNewTransfer reports whether a pending batch has an entry that would take a position in a child of
-// the head with the given timestamp. It is false for a batch with a firm that is far beyond its allowance.
+// the head with the given timestamp. It is false for a batch with a firm that is far beyond its allowance, and for one
+// that the child must not list.
 func (l *Ledger) HasNewTransfer(hash protocol.Hash, timestamp protocol.Time) bool {
 	batch := l.batches.FindPending(hash)
-	if batch == nil || l.GetAllowances().HasExhaustedFirm(batch.Batch) {
+	if batch == nil || !batch.IsDecodableUnder(l.Head().Registry.Version.Rules()) || l.GetAllowances().HasExhaustedFirm(batch.Batch) {
 		return false
 	}
 	return batch.HasNewEntry(l.getState(), timestamp)

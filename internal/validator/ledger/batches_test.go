@@ -77,7 +77,7 @@ func TestDroppedRetainedBatchLeavesMemoryAndStaysUntilItsHeight(t *testing.T) {
 	}
 	f.commitBatches()
 	f.requireBatch(loser)
-	execution := require.Value(f.Execute(nil, ledgertest.GetTimestamp(2), protocol.Manifest{winner.Hash}))
+	execution := require.Value(f.Execute(nil, ledgertest.GetTimestamp(2), 0, protocol.Manifest{winner.Hash}))
 	require.NoError(t, f.Commit(f.buildBlock(execution), execution))
 	if f.HasBatch(loser.Hash) || isBatchOnDisk(f, loser) {
 		t.Error("a batch of a rival block outlived its height")
@@ -95,7 +95,7 @@ func TestDamagedRetainedBatchCountsAsMissingUntilItIsAddedAgain(t *testing.T) {
 	f.DropBatch(batch.Hash)
 	flipByte(f.disk, f.disk.ListFiles(blocksPrefix)[0], 100)
 	var missing *batchstore.MissingBatchesError
-	if _, err := f.Execute(nil, 1000, manifest); !errors.As(err, &missing) || f.RetainBatches(1, manifest) {
+	if _, err := f.Execute(nil, 1000, 0, manifest); !errors.As(err, &missing) || f.RetainBatches(1, manifest) {
 		t.Fatalf("execution gives error %v, expected a missing batch and an incomplete manifest", err)
 	}
 	require.NoError(t, f.Votes.SaveVoteRecord([]byte{1}, manifest))
@@ -142,7 +142,7 @@ func TestManifestAboveTheEntryLimitIsInvalidAndTrimmed(t *testing.T) {
 		require.NoError(t, f.batches.AddBatch(&protocol.Batch{Hash: hash}))
 		manifest = append(manifest, hash)
 	}
-	if _, err := f.Execute(nil, 1000, manifest); !errors.Is(err, execution.ErrInvalidBlock) {
+	if _, err := f.Execute(nil, 1000, 0, manifest); !errors.Is(err, execution.ErrInvalidBlock) {
 		t.Errorf("execution gives error %v, expected execution.ErrInvalidBlock", err)
 	}
 	trimmed := f.TrimManifest(1, manifest)

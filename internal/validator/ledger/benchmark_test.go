@@ -149,7 +149,7 @@ func BenchmarkRound(b *testing.B) {
 			for index, batch := range batches {
 				prepared[index] = f.batches.FindPending(batch.Hash)
 			}
-			executed = require.Value(f.executor.Execute(f.getState(), nil, ledgertest.GetTimestamp(f.Head().Header.Height+1), prepared))
+			executed = require.Value(f.executor.Execute(f.getState(), nil, ledgertest.GetTimestamp(f.Head().Header.Height+1), 0, prepared))
 		})
 		watch.measureStep("prepare-vote", func() { require.NoError(b, f.Votes.SaveVoteRecord(voteRecord, executed.Manifest)) })
 		watch.measureStep("commit-vote", func() { require.NoError(b, f.Votes.SaveVoteRecord(voteRecord, executed.Manifest)) })

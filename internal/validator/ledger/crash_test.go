@@ -348,7 +348,7 @@ func TestShortRoundsShareAWriteOfTheCommitRegister(t *testing.T) {
 	for range 10 {
 		batch := f.BuildRandomBatch(3, 10)
 		require.NoError(t, f.AddBatch(batch))
-		execution, err := f.Execute(nil, f.Head().Header.Timestamp+250, protocol.Manifest{batch.Hash})
+		execution, err := f.Execute(nil, f.Head().Header.Timestamp+250, 0, protocol.Manifest{batch.Hash})
 		require.NoError(t, err)
 		block := f.buildBlock(execution)
 		syncCount += f.countSyncs(func() error { return f.Commit(block, execution) })

@@ -9,14 +9,14 @@ import (
 // Execute executes a child of parent, or of the head if parent is nil, and changes nothing. parent is the
 // head's execution or descends from the head; otherwise the error is execution.ErrStaleExecution. The other errors
 // are *MissingBatchesError, execution.ErrInvalidBlock, protocol.ErrUnsupportedVersion and storage failures.
-func (l *Ledger) Execute(parent *execution.Execution, timestamp protocol.Time, manifest protocol.Manifest) (*execution.Execution, error) {
+func (l *Ledger) Execute(parent *execution.Execution, timestamp protocol.Time, period uint32, manifest protocol.Manifest) (*execution.Execution, error) {
 	limits, maxEntries := l.getChildLimits(parent)
 	batches, err := l.batches.CollectBatches(manifest, limits, maxEntries)
 	if err != nil {
 		return nil, err
 	}
 	executed, _, err := readExactly(l.headTracker, func(view *index.View, head *execution.Head) (*execution.Execution, error) {
-		return l.executor.Execute(l.newState(view, head), parent, timestamp, batches)
+		return l.executor.Execute(l.newState(view, head), parent, timestamp, period, batches)
 	})
 	return executed, err
 }

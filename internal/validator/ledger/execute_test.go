@@ -104,14 +104,14 @@ func TestInvalidOrStaleBlockIsRefusedWithoutFailure(t *testing.T) {
 	requireError("altered header", f.Commit(&altered, loser), execution.ErrInvalidBlock)
 	f.commitBatches()
 	requireError("commit of a competing block", f.Commit(loserBlock, loser), execution.ErrStaleExecution)
-	_, err = f.Execute(loser, 5000, nil)
+	_, err = f.Execute(loser, 5000, 0, nil)
 	requireError("child of a competing block", err, execution.ErrStaleExecution)
-	_, err = f.Execute(nil, ledgertest.GetTimestamp(1), nil)
+	_, err = f.Execute(nil, ledgertest.GetTimestamp(1), 0, nil)
 	requireError("timestamp of the parent", err, execution.ErrInvalidBlock)
-	_, err = f.Execute(nil, 5000, protocol.Manifest{batch.Hash, batch.Hash})
+	_, err = f.Execute(nil, 5000, 0, protocol.Manifest{batch.Hash, batch.Hash})
 	requireError("repeated batch", err, execution.ErrInvalidBlock)
 	var missing *batchstore.MissingBatchesError
-	if _, err = f.Execute(nil, 5000, protocol.Manifest{batch.Hash, absent.Hash}); !errors.As(err, &missing) || !slices.Equal(missing.Hashes, []protocol.Hash{absent.Hash}) {
+	if _, err = f.Execute(nil, 5000, 0, protocol.Manifest{batch.Hash, absent.Hash}); !errors.As(err, &missing) || !slices.Equal(missing.Hashes, []protocol.Hash{absent.Hash}) {
 		t.Errorf("a missing batch gives %v", err)
 	}
 	f.RequireResult(protocol.ResultSettled, f.BuildGovernance(ledgertest.BuildLimitChange(protocol.LowestBlockBytes, 1024)))

@@ -96,7 +96,7 @@ func (f *fixture) executeBlock(parent *execution.Execution, batches ...*protocol
 	if parent != nil {
 		height = parent.Height + 1
 	}
-	return f.Execute(parent, ledgertest.GetTimestamp(height), getManifest(batches))
+	return f.Execute(parent, ledgertest.GetTimestamp(height), 0, getManifest(batches))
 }
 
 func (f *fixture) buildBlock(execution *execution.Execution) *protocol.CertifiedBlock {

@@ -32,7 +32,7 @@ func TestReleasedVersionsExecuteAsTheirReleaseDid(t *testing.T) {
 			for _, encoded := range encodings[1:] {
 				require.NoError(t, l.AddBatch(require.Value(protocol.ParseBatch(l.network, encoded))))
 			}
-			require.NoError(t, l.Commit(&block, require.Value(l.Execute(nil, block.Header.Timestamp, block.Manifest))))
+			require.NoError(t, l.Commit(&block, require.Value(l.Execute(nil, block.Header.Timestamp, block.Header.Period, block.Manifest))))
 			blockCounts[block.Header.Version]++
 		}
 		require.NoError(t, l.Close())

@@ -175,7 +175,7 @@ func (l *Ledger) commitHistoryBlock(block *history.Block) error {
 			return err
 		}
 	}
-	executed, err := l.Execute(nil, block.Header.Timestamp, block.Manifest)
+	executed, err := l.Execute(nil, block.Header.Timestamp, block.Header.Period, block.Manifest)
 	if err != nil {
 		return err
 	}

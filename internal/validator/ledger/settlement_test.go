@@ -159,7 +159,7 @@ func TestAgentFundsAndDefundsWithinItsLimits(t *testing.T) {
 	nextDay := f.BuildBatch(f.BuildFunding(account, 2000))
 	require.NoError(t, f.AddBatch(nextDay))
 	for timestamp, expected := range map[protocol.Time]protocol.Result{execution.MillisPerDay - 1: exceeded, execution.MillisPerDay: resultSettled} {
-		if result := require.Value(f.Execute(nil, timestamp, protocol.Manifest{nextDay.Hash})).Outcomes[0].Result; result != expected {
+		if result := require.Value(f.Execute(nil, timestamp, 0, protocol.Manifest{nextDay.Hash})).Outcomes[0].Result; result != expected {
 			t.Errorf("result at time %d is %s, expected %s", timestamp, result, expected)
 		}
 	}

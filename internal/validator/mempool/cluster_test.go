@@ -52,8 +52,13 @@ type cluster struct {
 }
 
 func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
+	runClusterOfVersion(t, protocol.GetLatestVersion(), test)
+}
+
+func runClusterOfVersion(t *testing.T, version protocol.Version, test func(*testing.T, *cluster)) {
 	t.Parallel()
 	spec := devnet.NewSpec(faultyID + 1)
+	spec.ProtocolVersion = version
 	spec.Seed, spec.Validators[faultyID].Stake, spec.Parameters.EpochRounds = 1, 1, 4
 	secrets := require.Value(devnet.Generate(spec))
 	synctest.Test(t, func(t *testing.T) {
@@ -155,7 +160,7 @@ func (c *cluster) commitBlock(selectBatches func(...protocol.Manifest) protocol.
 	manifest, timestamp := selectBatches(), protocol.Time(time.Now().UnixMilli())
 	for id, pool := range c.pools {
 		require.NoError(c.t, c.requireBatches(id, manifest, 0))
-		execution := require.Value(c.ledgers[id].Execute(nil, timestamp, manifest))
+		execution := require.Value(c.ledgers[id].Execute(nil, timestamp, 0, manifest))
 		block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Parent: c.ledgers[id].Head().Hash, Proposer: protocol.ValidatorID(execution.Height % faultyID)}, Manifest: manifest}}
 		execution.FillHeader(&block.Header)
 		require.NoError(c.t, c.ledgers[id].Commit(block, execution))

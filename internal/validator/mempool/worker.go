@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -203,9 +204,17 @@ func (p *Pool) checkBatch(job *dataplane.ValidateBatch) (checkedBatch, error) {
 		return checkedBatch{job: job}, fmt.Errorf("%w: its hash starts with %016x, expected %016x", dataplane.ErrInvalidBatch, prefix, job.HashPrefix)
 	}
 	if !job.IsRequired && !p.config.Ledger.HasBatch(batch.Hash) {
-		err = p.checkKeys(job, batch)
+		err = cmp.Or(p.checkKeys(job, batch), p.checkVersion(batch))
 	}
 	return checkedBatch{job: job, batch: batch, described: p.describeBatch(batch), hints: hints}, err
+}
+
+// checkVersion does not blame the sender, which may have applied the activation already.
+func (p *Pool) checkVersion(batch *protocol.Batch) error {
+	if version := p.config.Ledger.Head().Registry.Version; !batch.IsDecodableUnder(version.Rules()) {
+		return fmt.Errorf("batch %s has a transaction of a protocol version after %s", batch.Hash, version)
+	}
+	return nil
 }
 
 // appendUnverifiedItems omits the transactions whose signatures this validator checked at submission.

@@ -26,7 +26,7 @@ func commitTransaction(t *testing.T, store *ledger.Ledger, transaction *protocol
 	require.NoError(t, store.AddBatch(batch))
 	block, head := new(protocol.CertifiedBlock), store.Head()
 	block.Manifest = append(block.Manifest, batch.Hash)
-	execution := require.Value(store.Execute(nil, head.Header.Timestamp+1, block.Manifest))
+	execution := require.Value(store.Execute(nil, head.Header.Timestamp+1, 0, block.Manifest))
 	execution.FillHeader(&block.Header)
 	block.Header.Parent, block.Certificate.Committee.Votes = head.Hash, make([]protocol.CommitteeSignature, 1)
 	require.NoError(t, store.Commit(block, execution))

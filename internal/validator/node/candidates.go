@@ -38,6 +38,7 @@ type executedBlock struct {
 	parentHash protocol.Hash
 	height     uint64
 	timestamp  protocol.Time
+	period     uint32
 	manifest   protocol.Manifest
 	execution  *execution.Execution // nil after eviction
 	byteCount  int                  // of execution
@@ -93,7 +94,7 @@ func (c *candidates) addExecution(hash, parentHash protocol.Hash, execution *exe
 	if previous := c.blocks[hash]; execution.Height <= c.appliedHeight || previous != nil && previous.execution != nil {
 		return
 	}
-	added := &executedBlock{parentHash, execution.Height, execution.Timestamp, execution.ProposedManifest, execution, execution.EstimateBytes()}
+	added := &executedBlock{parentHash, execution.Height, execution.Timestamp, execution.Period, execution.ProposedManifest, execution, execution.EstimateBytes()}
 	c.blocks[hash], c.cached = added, append(c.cached, added)
 	byteCount := 0
 	for _, block := range c.cached {

@@ -22,7 +22,7 @@ func TestExecutionsAboveTheLimitAreFreedAndRepeatedOnDemand(t *testing.T) {
 			batch := require.Value(protocol.ParseBatch(n.network, protocol.EncodeBatch([][]byte{signPayment(t, n, network, number).Encoded})))
 			require.NoError(t, n.ledger.AddBatch(batch))
 			block := &protocol.Block{Header: protocol.Header{Parent: parentHash}, Manifest: protocol.Manifest{batch.Hash}}
-			execution := require.Value(n.ledger.Execute(parent, head.Header.Timestamp+protocol.Time(number), block.Manifest))
+			execution := require.Value(n.ledger.Execute(parent, head.Header.Timestamp+protocol.Time(number), 0, block.Manifest))
 			execution.FillHeader(&block.Header)
 			execution.SetBlockHash(block.Header.Hash(n.network))
 			return block, execution
@@ -78,7 +78,7 @@ func TestChainedExecutionsAreAppliedAndFreedAfterEvictions(t *testing.T) {
 			batch := require.Value(protocol.ParseBatch(n.network, protocol.EncodeBatch([][]byte{signPayment(t, n, network, number).Encoded})))
 			require.NoError(t, n.ledger.AddBatch(batch))
 			block := &protocol.Block{Header: protocol.Header{Parent: parentHash}, Manifest: protocol.Manifest{batch.Hash}}
-			parent = require.Value(n.ledger.Execute(parent, head.Header.Timestamp+protocol.Time(number), block.Manifest))
+			parent = require.Value(n.ledger.Execute(parent, head.Header.Timestamp+protocol.Time(number), 0, block.Manifest))
 			parent.FillHeader(&block.Header)
 			chain, parentHash = append(chain, block), block.Header.Hash(n.network)
 			parent.SetBlockHash(parentHash)

@@ -59,7 +59,7 @@ func (n *replica) storeCertifiedBatches(block *protocol.CertifiedBlock, batches 
 // applyDownloadedBlock applies a verified block.
 func (n *node) applyDownloadedBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
 	execution, err := n.executeDownloadedBlock(ctx, block, batches, func() (*execution.Execution, error) {
-		return n.executeBlock(block.Header.Parent, block.Header.Height, block.Header.Timestamp, block.Manifest)
+		return n.executeBlock(block.Header.Parent, block.Header.Height, block.Header.Timestamp, block.Header.Period, block.Manifest)
 	})
 	if err != nil {
 		return err

@@ -21,13 +21,13 @@ var errSuperseded = errors.New("block is superseded")
 const executionRetryInterval = 20 * time.Millisecond
 
 // executeBlock executes the manifest at height on parentHash, which is the head or an executed descendant of it.
-func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp protocol.Time, manifest protocol.Manifest) (*execution.Execution, error) {
+func (n *node) executeBlock(parentHash protocol.Hash, height uint64, timestamp protocol.Time, period uint32, manifest protocol.Manifest) (*execution.Execution, error) {
 	for {
 		head := n.ledger.Head()
 		var execution *execution.Execution
 		parent, err := n.obtainParentExecution(head, parentHash, height)
 		if err == nil {
-			execution, err = n.ledger.Execute(parent, timestamp, manifest)
+			execution, err = n.ledger.Execute(parent, timestamp, period, manifest)
 		}
 		// A concurrent commit changes what a nil parent means, so the result would be of another block. That of parent itself does not.
 		if currentHash := n.ledger.Head().Hash; currentHash == head.Hash || currentHash == parentHash && err == nil {
@@ -49,7 +49,7 @@ func (n *node) obtainParentExecution(head *execution.Head, parentHash protocol.H
 	if parent.execution != nil {
 		return parent.execution, nil
 	}
-	execution, err := n.executeBlock(parent.parentHash, parent.height, parent.timestamp, parent.manifest)
+	execution, err := n.executeBlock(parent.parentHash, parent.height, parent.timestamp, parent.period, parent.manifest)
 	if err == nil {
 		n.candidates.addExecution(parentHash, parent.parentHash, execution)
 	}
@@ -73,7 +73,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) (*protocol.Block, error)
 	height := request.Parent.Header.Height + 1
 	block.Manifest = n.ledger.TrimManifest(height, block.Manifest)
 	n.ledger.RetainBatches(height, block.Manifest)
-	execution, err := n.executeBlock(request.ParentHash, height, request.Timestamp, block.Manifest)
+	execution, err := n.executeBlock(request.ParentHash, height, request.Timestamp, request.Period, block.Manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -127,21 +127,23 @@ func (n *node) executeInSlot(ctx context.Context, block *protocol.Block) (*execu
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	return n.executeBlock(block.Header.Parent, block.Header.Height, block.Header.Timestamp, block.Manifest)
+	return n.executeBlock(block.Header.Parent, block.Header.Height, block.Header.Timestamp, block.Header.Period, block.Manifest)
 }
 
 // validateBlock reports false if it reached no verdict.
 func (n *node) validateBlock(ctx context.Context, request consensus.ValidateBlock) (consensus.BlockValidated, bool) {
 	arrivalTime := time.Now()
+	var executed *execution.Execution
 	err := n.sets.checkHeader(&request.Parent.Header, &request.Block.Header)
 	if err == nil {
-		_, err = n.obtainExecution(ctx, request.Hash, request.Block, request.Holders)
+		executed, err = n.obtainExecution(ctx, request.Hash, request.Block, request.Holders)
 	}
 	switch {
 	case err == nil:
 		return consensus.BlockValidated{
-			Hash:              request.Hash,
-			OmitsOverdueBatch: n.pool.OmitsOverdueBatch(request.Block, arrivalTime, request.Ancestors...),
+			Hash:                  request.Hash,
+			OmitsOverdueBatch:     n.pool.OmitsOverdueBatch(request.Block, arrivalTime, request.Ancestors...),
+			ListsUndecodableBatch: executed.ListsUndecodableBatch,
 		}, true
 	case verify.GetCause(err) != "" || errors.Is(err, execution.ErrInvalidBlock) || errors.Is(err, dataplane.ErrInvalidBatch):
 		n.logger.Warn("proposed block is invalid", "height", request.Block.Header.Height, "proposer", request.Block.Header.Proposer, "error", err)

@@ -39,7 +39,7 @@ func TestValidatedBlockKeepsItsBatchesUntilItIsApplied(t *testing.T) {
 		validateChild := func(manifest protocol.Manifest) consensus.ApplyBlock {
 			block := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Parent: parentHeader.Hash(n.network)}, Manifest: manifest}}
 			block.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 1)
-			require.Value(n.ledger.Execute(parentExecution, parentHeader.Timestamp+1, manifest)).FillHeader(&block.Header)
+			require.Value(n.ledger.Execute(parentExecution, parentHeader.Timestamp+1, 0, manifest)).FillHeader(&block.Header)
 			hash := block.Header.Hash(n.network)
 			parentHeader, parentExecution = block.Header, require.Value(n.obtainExecution(t.Context(), hash, &block.Block, nil))
 			return consensus.ApplyBlock{Hash: hash, Block: block}
@@ -75,7 +75,7 @@ func TestExecutionOfAProposalWaitsForASlot(t *testing.T) {
 	inspectNode(t, Options{}, func(n *node, _ *devnet.Network) {
 		head := n.ledger.Head()
 		block := &protocol.Block{Header: protocol.Header{Parent: head.Hash}}
-		require.Value(n.ledger.Execute(nil, head.Header.Timestamp+1, nil)).FillHeader(&block.Header)
+		require.Value(n.ledger.Execute(nil, head.Header.Timestamp+1, 0, nil)).FillHeader(&block.Header)
 		for range maxRunningExecutions {
 			n.candidates.executionSlots <- struct{}{}
 		}
@@ -105,12 +105,12 @@ func TestExecutionDuringTheCommitOfItsParentGivesTheSameHeader(t *testing.T) {
 			head := n.ledger.Head()
 			parent := &protocol.CertifiedBlock{Block: protocol.Block{Header: protocol.Header{Parent: head.Hash}, Manifest: addBatches(t, n, network, 100*round, 1)}}
 			parent.Certificate.Committee.Votes = make([]protocol.CommitteeSignature, 1)
-			require.Value(n.ledger.Execute(nil, head.Header.Timestamp+1, parent.Manifest)).FillHeader(&parent.Header)
+			require.Value(n.ledger.Execute(nil, head.Header.Timestamp+1, 0, parent.Manifest)).FillHeader(&parent.Header)
 			parentHash := parent.Header.Hash(n.network)
 			parentExecution := require.Value(n.obtainExecution(t.Context(), parentHash, &parent.Block, nil))
 			manifest := addBatches(t, n, network, 100*round+1, 20)
 			executeChild := func() (header protocol.Header) {
-				require.Value(n.executeBlock(parentHash, parent.Header.Height+1, parent.Header.Timestamp+1, manifest)).FillHeader(&header)
+				require.Value(n.executeBlock(parentHash, parent.Header.Height+1, parent.Header.Timestamp+1, 0, manifest)).FillHeader(&header)
 				return header
 			}
 			expected, commitErrs := executeChild(), make(chan error, 1)

@@ -20,7 +20,7 @@ func estimateEntryBytes(t *testing.T, n *node, network *devnet.Network) (plainBy
 		require.NoError(t, transaction.Sign(n.network, network.Firms[0].Payment))
 		batch := require.Value(protocol.ParseBatch(n.network, protocol.EncodeBatch([][]byte{transaction.Encoded})))
 		require.NoError(t, n.ledger.AddBatch(batch))
-		return require.Value(n.ledger.Execute(nil, timestamp, protocol.Manifest{batch.Hash})).EstimateBytes() - len(batch.Encoded)
+		return require.Value(n.ledger.Execute(nil, timestamp, 0, protocol.Manifest{batch.Hash})).EstimateBytes() - len(batch.Encoded)
 	}
 	first, second := signPayment(t, n, network, 1).Transfers[0], signPayment(t, n, network, 2).Transfers[0]
 	second.Debit++

@@ -113,7 +113,7 @@ func (o *observer) followValidators(ctx context.Context) error {
 func (o *observer) applyBlock(ctx context.Context, block *protocol.CertifiedBlock, batches []*protocol.Batch) error {
 	startTime, parent, header := time.Now(), o.ledger.Head(), &block.Header
 	execution, err := o.executeDownloadedBlock(ctx, block, batches, func() (*execution.Execution, error) {
-		return o.ledger.Execute(nil, header.Timestamp, block.Manifest)
+		return o.ledger.Execute(nil, header.Timestamp, header.Period, block.Manifest)
 	})
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 )
 
 // number is that of the first heading in CHANGELOG.md.
-const number = "0.5.0"
+const number = "0.6.0"
 
 // getBuildSuffix identifies the commit, if the go command recorded one.
 var getBuildSuffix = sync.OnceValue(func() (suffix string) {
@@ -32,7 +32,7 @@ var getBuildSuffix = sync.OnceValue(func() (suffix string) {
 // nameSuffix is empty in a release build.
 var nameSuffix string
 
-// GetName returns the release's number and its commit, such as 0.5.0+1e819df6a0b1.
+// GetName returns the release's number and its commit, such as 0.6.0+1e819df6a0b1.
 func GetName() string { return number + getBuildSuffix() + nameSuffix }
 
 // Announcement starts the payload of a validator's transport handshakes. It is only that validator's claim.

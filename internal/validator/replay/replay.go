@@ -87,7 +87,7 @@ func (r *Replayer) replayBlock() error {
 	if err := r.addBatches(block.Manifest); err != nil {
 		return err
 	}
-	executed, err := r.Ledger.Execute(nil, block.Header.Timestamp, block.Manifest)
+	executed, err := r.Ledger.Execute(nil, block.Header.Timestamp, block.Header.Period, block.Manifest)
 	if err == nil {
 		err = r.Ledger.Commit(&block, executed)
 	}

@@ -24,6 +24,9 @@ type Execution struct {
 	Version   protocol.Version
 	Height    uint64
 	Timestamp protocol.Time
+	Period    uint32
+	// ListsUndecodableBatch reports a proposed batch that fails protocol.Batch.IsDecodableUnder.
+	ListsUndecodableBatch bool
 	// ProposedManifest lists the batches that were executed, and Manifest those that are stored, which are Batches.
 	ProposedManifest, Manifest     protocol.Manifest
 	EntryCount                     uint32

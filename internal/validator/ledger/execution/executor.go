@@ -65,14 +65,14 @@ type blockRun struct {
 
 // Execute executes a child of parent, or of state's head if parent is nil, and changes nothing. parent is the head's
 // execution or descends from the head; otherwise the error is ErrStaleExecution.
-func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Time, batches []*Batch) (*Execution, error) {
+func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Time, period uint32, batches []*Batch) (*Execution, error) {
 	entryCount, byteCount, encoded := 0, 0, make([]*protocol.Batch, len(batches))
 	for index, batch := range batches {
 		encoded[index], entryCount, byteCount = batch.Batch, entryCount+len(batch.Entries), byteCount+len(batch.Encoded)
 	}
 	x := &blockRun{
 		Execution: &Execution{
-			Timestamp: timestamp, ProposedManifest: listHashes(encoded), Batches: encoded, proposedEntryCount: entryCount, proposedBytes: byteCount,
+			Timestamp: timestamp, Period: period, ProposedManifest: listHashes(encoded), Batches: encoded, proposedEntryCount: entryCount, proposedBytes: byteCount,
 			StateChanges: new(statetable.Changes),
 		},
 		Executor: e, scratch: e.takeScratch(entryCount), state: state, proposed: batches,
@@ -83,6 +83,7 @@ func (e *Executor) Execute(state State, parent *Execution, timestamp protocol.Ti
 	if err := x.executeEntries(parent); err != nil {
 		return nil, err
 	}
+	x.ListsUndecodableBatch = slices.ContainsFunc(encoded, func(batch *protocol.Batch) bool { return !batch.IsDecodableUnder(x.rules) })
 	if x.rules.PrunesBatches {
 		x.pruneBatches()
 	}
@@ -169,10 +170,18 @@ func (x *blockRun) computeHistoryRoot() (protocol.Hash, error) {
 	return frontier.ComputeRoot(x.network), err
 }
 
+// isLate reports whether the block must have no entry, because no validator has checked that its timestamp is recent.
+func (x *blockRun) isLate() bool {
+	return x.rules.EmptiesLateBlocks && x.Period >= protocol.FirstEmptyPeriod
+}
+
 func (x *blockRun) executeEntries(parent *Execution) error {
 	x.head = x.state.GetHead()
 	if err := x.attachParent(parent); err != nil {
 		return err
+	}
+	if x.isLate() && len(x.proposed) > 0 {
+		return fmt.Errorf("%w: it has period %d and %d batches, expected none from period %d", ErrInvalidBlock, x.Period, len(x.proposed), protocol.FirstEmptyPeriod)
 	}
 	releases, err := x.endDueTransfers()
 	if err != nil {

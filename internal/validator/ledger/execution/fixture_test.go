@@ -134,7 +134,7 @@ func (f *fixture) executeBlock(parent *execution.Execution, batches ...*protocol
 	if parent != nil {
 		height = parent.Height + 1
 	}
-	return f.executor.Execute(f.state, parent, ledgertest.GetTimestamp(height), prepared)
+	return f.executor.Execute(f.state, parent, ledgertest.GetTimestamp(height), 0, prepared)
 }
 
 func (f *fixture) commitBatches(batches ...*protocol.Batch) *execution.Execution {

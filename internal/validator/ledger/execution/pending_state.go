@@ -302,6 +302,8 @@ type firmSummary struct {
 	hasRevokedKey bool
 	revokedStart  ListCursor
 	accountLists  [accountListCount]accountList
+	// wakeCount accounts at the start of listSweep have not been examined since a firm's resumption.
+	wakeCount uint64
 }
 
 func (s *firmSummary) Code(c *codec.Coder) {
@@ -314,6 +316,9 @@ func (s *firmSummary) Code(c *codec.Coder) {
 	for index := range s.accountLists {
 		codec.Uint64(c, &s.accountLists[index].start)
 		codec.Uint64(c, &s.accountLists[index].end)
+	}
+	if s.wakeCount > 0 || c.IsDecoding() && c.Remaining() > 0 {
+		codec.Uint64(c, &s.wakeCount)
 	}
 }
 

@@ -24,7 +24,7 @@ func BenchmarkPruning(b *testing.B) {
 		}
 		b.Run(fmt.Sprint("pruned_batches=", prunedCount), func(b *testing.B) {
 			for b.Loop() {
-				require.Value(f.executor.Execute(f.state, nil, ledgertest.GetTimestamp(1), batches))
+				require.Value(f.executor.Execute(f.state, nil, ledgertest.GetTimestamp(1), 0, batches))
 			}
 		})
 	}

@@ -42,26 +42,28 @@ func (x *blockRun) notifyQueues(signer protocol.FirmID, actions []protocol.Actio
 			x.changedLimitAccounts = append(x.changedLimitAccounts, action.Account)
 		case (action.Type == protocol.ActionRevokeKey || action.Type == protocol.ActionRemoveFirm) && x.hasOutgoing(ClassQueued, firm):
 			x.firms[firm].hasRevokedKey, x.firms[firm].revokedStart = true, ListCursor{}
+		case action.Type == protocol.ActionResumeFirm && x.rules.ResumptionWakesQueues:
+			// Any queue can have a payment to the firm, which no examination has counted towards its wake balance.
+			for firm := range x.firms {
+				x.firms[firm].wakeCount = x.firms[firm].accountLists[listSweep].getLength()
+			}
 		}
 	}
 }
 
 // settleQueues follows the block's last signed entry.
 func (x *blockRun) settleQueues() error {
-	if !slices.ContainsFunc(x.firms, func(firm firmSummary) bool {
+	if x.isLate() || !slices.ContainsFunc(x.firms, func(firm firmSummary) bool {
 		return firm.outgoing[ClassQueued].count > 0 || firm.accountLists != [accountListCount]accountList{}
 	}) {
 		return nil
 	}
 	s := &queueStore{blockRun: x, queues: make(map[protocol.AccountID]*changedQueue)}
 	s.pushReady(slices.Concat(s.linkQueues(), s.listWokenAccounts(), x.changedLimitAccounts))
-	accounts := s.popAccounts(listReady, x.queueLimits.listedCounts[listReady])
+	s.pushReady(s.sweepAccounts(x.queueLimits.listedCounts[listReady], func(firm *firmSummary) bool { return firm.wakeCount == 0 }))
+	accounts := s.popAccounts(listReady, x.queueLimits.listedCounts[listReady], nil)
 	if x.Height%sweepPeriod == 0 || x.Registry != x.parentRegistry {
-		swept := s.popAccounts(listSweep, x.queueLimits.listedCounts[listSweep])
-		for _, account := range swept {
-			s.pushAccount(listSweep, account)
-		}
-		accounts = append(accounts, swept...)
+		accounts = append(accounts, s.sweepAccounts(x.queueLimits.listedCounts[listSweep], nil)...)
 	}
 	e := newExamination(s)
 	for _, account := range accounts {
@@ -73,6 +75,15 @@ func (x *blockRun) settleQueues() error {
 	e.settlePayments(selectPayments(e.candidates))
 	s.storeQueues()
 	return x.err
+}
+
+// sweepAccounts is popAccounts for listSweep, to which it appends the accounts again.
+func (s *queueStore) sweepAccounts(limit int, isSkipped func(*firmSummary) bool) []protocol.AccountID {
+	accounts := s.popAccounts(listSweep, limit, isSkipped)
+	for _, account := range accounts {
+		s.pushAccount(listSweep, account)
+	}
+	return accounts
 }
 
 // linkQueues brings the lists up to date with the block's entries, and returns the accounts whose queue has changed.

@@ -74,6 +74,8 @@ const (
 // accountList has one row for each sequence number from start to before end. It is zero if it is empty.
 type accountList struct{ start, end uint64 }
 
+func (l accountList) getLength() uint64 { return l.end - l.start }
+
 func getAccountListKey(firm protocol.FirmID, listIndex int, sequence uint64) statetable.Key {
 	return statetable.Key{Kind: stateAccountList, Firm: firm, High: uint64(listIndex), Low: sequence}
 }
@@ -219,15 +221,19 @@ func (s *queueStore) pushAccount(listIndex int, account protocol.AccountID) {
 	queue.isListed[listIndex], list.end = true, list.end+1
 }
 
-// popAccounts removes up to limit accounts from the firms' lists, one of each firm in turn, and loads their queues.
-func (s *queueStore) popAccounts(listIndex, limit int) (accounts []protocol.AccountID) {
+// popAccounts removes up to limit accounts from the firms' lists, one of each firm in turn, and loads their queues. isSkipped may be nil.
+func (s *queueStore) popAccounts(listIndex, limit int, isSkipped func(*firmSummary) bool) (accounts []protocol.AccountID) {
 	for previousCount := -1; len(accounts) > previousCount; {
 		previousCount = len(accounts)
 		for offset := 0; offset < len(s.firms) && len(accounts) < limit; offset++ {
 			firm := s.getFirmInTurn(offset)
-			list := &s.firms[firm].accountLists[listIndex]
-			if list.start == list.end {
+			summary := &s.firms[firm]
+			list := &summary.accountLists[listIndex]
+			if list.getLength() == 0 || isSkipped != nil && isSkipped(summary) {
 				continue
+			}
+			if listIndex == listSweep && summary.wakeCount > 0 {
+				summary.wakeCount--
 			}
 			key := getAccountListKey(firm, listIndex, list.start)
 			accounts = append(accounts, protocol.NewAccountID(firm, uint64(DecodeCounter(s.readStateValue(key)))))

@@ -27,7 +27,11 @@ type queueFixture struct {
 }
 
 func newQueueFixture(t *testing.T) *queueFixture {
-	return &queueFixture{newFixture(t), make(map[protocol.TransferID]string)}
+	return newQueueFixtureOfVersion(t, protocol.GetLatestVersion())
+}
+
+func newQueueFixtureOfVersion(t *testing.T, version protocol.Version) *queueFixture {
+	return &queueFixture{newFixtureOfVersion(t, version), make(map[protocol.TransferID]string)}
 }
 
 // buildQueueable returns a payment with a distant deadline.
@@ -198,7 +202,7 @@ func TestBlockSettlesAtMostItsLimitAndLaterBlocksTheRest(t *testing.T) {
 }
 
 func TestSweepFindsAPaymentThatNoEntryConcerns(t *testing.T) {
-	f := newQueueFixture(t)
+	f := newQueueFixtureOfVersion(t, protocol.Version5) // From version 6, the resumption itself wakes the queue.
 	f.executor.SetQueueLimits(1, 9, 9)
 	f.requireBlock("queued", f.buildQueueable("", ledgertest.NewAccount(1, 1), thirdAccount, 9000, normal))
 	f.requireBlock("queued settled settled", f.buildQueueable("a", payer, payee, 1001, normal), f.BuildSuspension(2, true), f.buildPlain(thirdAccount, payer, 1))
@@ -231,7 +235,7 @@ func TestExecutionsOfOneBatchDoNotChangeEachOthersQueues(t *testing.T) {
 	entries, _, err := f.state.ReadEntries(batch)
 	require.NoError(t, err)
 	before := *entries[1].Pending.Queue
-	executed := require.Value(f.executor.Execute(prefetchedState{f.state, entries}, nil, ledgertest.GetTimestamp(2), []*execution.Batch{batch}))
+	executed := require.Value(f.executor.Execute(prefetchedState{f.state, entries}, nil, ledgertest.GetTimestamp(2), 0, []*execution.Batch{batch}))
 	if actual := f.describeOutcomes(executed.Outcomes); actual != "cancelled cancelled c:settled" || *entries[1].Pending.Queue != before {
 		t.Errorf("the block has %q, or has changed the prefetched link %+v", actual, before)
 	}

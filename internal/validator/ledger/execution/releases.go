@@ -51,23 +51,35 @@ func (x *blockRun) getFirmInTurn(offset int) protocol.FirmID {
 	return protocol.FirmID((x.Height + uint64(offset)) % uint64(len(x.firms)))
 }
 
-// endDueTransfers returns the block's releases, in order. Each payer first gets an equal share of the limit, whatever the others
-// have due. What is left goes to the payers in turn, then to the suspended payees, and then to the payers that have revoked a key.
+// releasePass examines up to firmLimit pending transfers of each firm, and passLimit in all.
+type releasePass struct {
+	releaseDue           func(protocol.FirmID, int) error
+	firmLimit, passLimit int
+}
+
+// listPasses first gives each payer an equal share of the limit, whatever the others have due. What is left goes to the payers
+// that have revoked a key, to an equal share for each suspended payee, and only then to the firms with more than their share.
+func (r *releaseRun) listPasses() []releasePass {
+	limit, share := r.releaseLimit, max(r.releaseLimit/len(r.Registry.Firms), 1)
+	outgoingShare, outgoingRest := releasePass{r.releaseOutgoing, share, limit}, releasePass{r.releaseOutgoing, limit, limit}
+	incomingShare, incomingRest := releasePass{r.releaseIncoming, share, limit}, releasePass{r.releaseIncoming, limit, limit}
+	revoked := releasePass{r.releaseRevoked, maxRevocationChecks, maxRevocationChecks}
+	if r.rules.SharesAllReleases {
+		return []releasePass{outgoingShare, revoked, incomingShare, outgoingRest, incomingRest}
+	}
+	return []releasePass{outgoingShare, outgoingRest, incomingRest, revoked}
+}
+
+// endDueTransfers returns the block's releases, in order.
 func (x *blockRun) endDueTransfers() ([]ledgerEnding, error) {
-	if err := x.loadFirmSummaries(); err != nil {
+	if err := x.loadFirmSummaries(); err != nil || x.isLate() {
 		return nil, err
 	}
 	r := &releaseRun{blockRun: x, remainingCount: x.releaseLimit}
-	for _, pass := range []struct {
-		releaseDue           func(protocol.FirmID, int) error
-		firmLimit, passLimit int
-	}{
-		{r.releaseOutgoing, max(x.releaseLimit/len(x.Registry.Firms), 1), x.releaseLimit}, {r.releaseOutgoing, x.releaseLimit, x.releaseLimit},
-		{r.releaseIncoming, x.releaseLimit, x.releaseLimit}, {r.releaseRevoked, maxRevocationChecks, maxRevocationChecks},
-	} {
-		r.remainingCount = min(r.remainingCount, pass.passLimit)
-		for offset := 0; offset < len(x.firms) && r.remainingCount > 0; offset++ {
-			if err := pass.releaseDue(x.getFirmInTurn(offset), min(pass.firmLimit, r.remainingCount)); err != nil {
+	for _, pass := range r.listPasses() {
+		laterCount := max(r.remainingCount-pass.passLimit, 0) // is left for the later passes
+		for offset := 0; offset < len(x.firms) && r.remainingCount > laterCount; offset++ {
+			if err := pass.releaseDue(x.getFirmInTurn(offset), min(pass.firmLimit, r.remainingCount-laterCount)); err != nil {
 				return nil, err
 			}
 		}

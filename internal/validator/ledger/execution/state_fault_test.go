@@ -23,7 +23,7 @@ func (f *faultingFixture) CommitBlock(batches ...*protocol.Batch) []execution.Ou
 	height := f.Head().Header.Height + 1
 	for faultIndex := int64(0); ; faultIndex++ {
 		state := &faultyState{memoryState: f.state, faultIndex: faultIndex}
-		_, err := f.executor.Execute(state, nil, ledgertest.GetTimestamp(height), prepared)
+		_, err := f.executor.Execute(state, nil, ledgertest.GetTimestamp(height), 0, prepared)
 		if state.readCount.Load() <= faultIndex {
 			return f.fixture.CommitBlock(batches...)
 		}
