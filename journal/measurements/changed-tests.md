@@ -162,3 +162,10 @@ It failed 5 of 60 runs, because its flood had left before its last check. The mo
 - **Cause.** The fixture lets each validator in turn obtain a block's batches, which can take 1.25 s for each. Every failure had two or three such waits after the proposal. At the proposal, 44 of the 50 MB still waited.
 - **The rate is right.** The sender sends 6 MB in the first 2 s, against 3.6 MB before this work and 4.4 MB without 72539b70. It then goes on rising, on unlimited links whose quorum delay is 150 ms.
 - **Now.** Over half of the flood must wait at the proposal, where the old check accepted one byte at a later time. It passed 96 of 96 runs, and failed 4 of 4 with the operations in their firm's flow of payments.
+
+## Changes for 0.6.0
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| The API's archive fixture | Waits for a floor above the second segment, not at its end | At its end, the log still has that block, so `TestHandoffPageEndsBeforeAnUnavailableBlock` failed one run in five |
+| `TestSweepFindsAPaymentThatNoEntryConcerns` | Runs under version 5 | It asserts the delay after `resume_firm` that version 6 removes |
