@@ -16,3 +16,4 @@ A `MsgId` that the own message lacks gets `PDNG`, because the payment that has i
 Requests that fitted two payments, and got the own one's status by convention, now get none; seven tests asserted that convention or the retry's `MsgId`.
 
 **Limit.** While the other payment has not settled, a request whose every reference is the own payment's does match exactly one payment, and gets its status.
+Since release 0.6, that excludes [a payment that the firm forwards](../bugs/lead-status-of-colliding-payment.md).

@@ -206,6 +206,14 @@ func (c *testConnector) requireStatuses(message, expected string) {
 
 func (c *testConnector) requireStatusesAt(target, message, expected string) {
 	c.t.Helper()
+	if statuses, body := c.listStatuses(target, message); strings.Join(statuses, ", ") != expected {
+		c.t.Fatalf("statuses are %q, expected %q:\n%s\n%s", strings.Join(statuses, ", "), expected, message, body)
+	}
+}
+
+// listStatuses sends a message, and returns the report's statuses, each with any reason code.
+func (c *testConnector) listStatuses(target, message string) (statuses []string, body string) {
+	c.t.Helper()
 	response := c.requireResponse(target, message, http.StatusOK)
 	var report struct {
 		GroupStatus  string `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>GrpSts"`
@@ -216,16 +224,13 @@ func (c *testConnector) requireStatusesAt(target, message, expected string) {
 		} `xml:"FIToFIPmtStsRpt>TxInfAndSts"`
 	}
 	require.NoError(c.t, xml.Unmarshal(response.Body.Bytes(), &report))
-	var statuses []string
 	if report.GroupStatus != "" {
 		statuses = append(statuses, "group "+report.GroupStatus+" "+report.GroupReason)
 	}
 	for _, transaction := range report.Transactions {
 		statuses = append(statuses, strings.TrimSpace(transaction.Status+" "+transaction.Reason))
 	}
-	if actual := strings.Join(statuses, ", "); actual != expected {
-		c.t.Fatalf("statuses are %q, expected %q:\n%s\n%s", actual, expected, message, response.Body)
-	}
+	return statuses, response.Body.String()
 }
 
 // validateDocument checks nothing without xmllint or the schema of the document's version;

@@ -105,6 +105,24 @@ func TestFaultyAnswerLeavesThePaymentOpen(t *testing.T) {
 	})
 }
 
+func TestEachTransactionOfAnAnswerHasTheStatusOfItsOwnGroup(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInstantPayments(1)
+		payer := f.newConnector(0)
+		var groups, transactions string
+		for number, test := range []struct{ groupStatuses, status string }{{"ACCP", ""}, {"RJCT", ""}, {"RJCT", "<TxSts>ACCP</TxSts>"}, {"ACCP RJCT", ""}} {
+			messageID := fmt.Sprint("G", number)
+			payer.requireStatusesAt("/v1/iso20022?wait_ms=0", editMessage(buildCreditTransfer(buildInstantTransaction(number, "1")), "M1", messageID), "PDNG")
+			for status := range strings.FieldsSeq(test.groupStatuses) {
+				groups += editMessage(buildOriginalGroup(messageID), "<OrgnlGrpInf>", "<OrgnlGrpInfAndSts>", "</OrgnlGrpInf>", "<GrpSts>"+status+"</GrpSts></OrgnlGrpInfAndSts>")
+			}
+			transactions += "<TxInfAndSts>" + buildOriginalGroup(messageID) + formatOriginal(number, number) + test.status + "</TxInfAndSts>"
+		}
+		time.Sleep(4 * time.Second)
+		f.newConnector(1).requireStatuses(buildStatusReport(groups, transactions), "ACSC, RJCT MS03, FF01, FF01")
+	})
+}
+
 func TestAnswerDoesNotReachAnotherFirmsPaymentWithTheSameUETR(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.answerInstantPayments(1)

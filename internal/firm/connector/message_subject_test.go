@@ -206,7 +206,8 @@ func TestReceivedPaymentDoesNotGetTheStatusOfTheForwardedOne(t *testing.T) {
 			buildOriginalGroup("IN") + formatOriginal(1, 1) + payer:    "PDNG NARR",
 			formatOriginal(1, 1) + payer:                               "PDNG NARR",
 			buildOriginalGroup("IN") + formatOriginal(1, 1):            "PDNG NARR",
-			buildOriginalGroup("OUT") + formatOriginal(1, 1):           "ACSC",
+			buildOriginalGroup("OUT") + formatOriginal(1, 1):           "PDNG NARR",
+			buildOriginalGroup("OUT") + formatOriginal(1, 1) + payee:   "ACSC",
 			buildOriginalGroup("RETRY") + formatOriginal(1, 1) + payee: "PDNG NARR",
 		} {
 			intermediary.requireStatuses(buildPlainStatusRequest(content), expected)

@@ -86,6 +86,23 @@ func TestFallbackCarriesNoDataToAReplacedKey(t *testing.T) {
 	})
 }
 
+func TestFallbackCarriesNoInstantPaymentOnAnOutdatedRegistry(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer := f.newConnectorWithFallbacks()
+		defer payer.startServing()()
+		f.Kill(3)
+		time.Sleep(time.Minute)
+		payer.requireStatuses(buildCreditTransfer(buildInstantTransaction(1, "1")), "ACSC")
+		f.answerInstantPayments(1)
+		time.Sleep(10 * time.Second)
+		payer.requireStatuses(buildCreditTransfer(buildInstantTransaction(2, "1")), "PDNG NARR")
+		payer.requireStatuses(buildCreditTransfer(buildTransaction(3, "1")), "ACSC")
+		if received := f.getReceivedAmount(1, 0); received != 200 {
+			f.Errorf("the payee received %d, expected 200", received)
+		}
+	})
+}
+
 func TestConnectorThatStartsOnFallbacksIsNotReady(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		running := f.newConnectorWithFallbacks()

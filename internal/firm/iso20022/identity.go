@@ -3,6 +3,7 @@ package iso20022
 import (
 	"cmp"
 	"crypto/sha256"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,14 @@ func (r *References) GetKind() Kind {
 		}
 	}
 	return ""
+}
+
+// paymentNamePattern also has the MT messages of payments, which a gateway that translates them states.
+var paymentNamePattern = regexp.MustCompile(`(?i)^(pacs\.?00[489]|(mt|fin\.)? ?(103|20[025]))`)
+
+// NamesOtherMessageType reports whether MessageName is stated, and is not that of a payment or a return.
+func (r *References) NamesOtherMessageType() bool {
+	return omitPlaceholder(r.MessageName) != "" && r.GetKind() == "" && !paymentNamePattern.MatchString(r.MessageName)
 }
 
 // PredatesUETR reports whether MessageName is a version of a credit transfer that has no UETR.
@@ -119,7 +128,7 @@ func (d *Description) FindDifference(other *Description) string {
 	switch {
 	case differs(d.GetEndToEndID(), other.GetEndToEndID()):
 		return "EndToEndId"
-	case differs(string(d.GetKind()), string(other.GetKind())):
+	case differs(string(d.GetKind()), string(other.GetKind())), d.NamesOtherMessageType():
 		return "message type"
 	case differs(d.UETR, other.UETR):
 		return "UETR"

@@ -17,13 +17,19 @@ func (t *Transaction) IsUrgent() bool {
 	return priority == "URGT" || priority == "HIGH"
 }
 
-// GetStatus returns what a transaction of a pacs.002 reports. Without its own status or reason, it has that of its group, unless it names
-// another message. The fields of reason may be empty.
-func (t *Transaction) GetStatus() (code, groupCode StatusCode, reason Reason) {
-	group := t.message.inherited["OrgnlGrpInf"].element
-	if group.getText("OrgnlMsgId") != t.Original.MessageID {
+func (m *Message) addStatusGroup(messageID string, group *element) {
+	if earlier, exists := m.statusGroups[messageID]; exists && earlier.getText("GrpSts") != group.getText("GrpSts") {
 		group = nil
+	} else if m.statusGroups == nil {
+		m.statusGroups = make(map[string]*element)
 	}
+	m.statusGroups[messageID] = group
+}
+
+// GetStatus returns what a transaction of a pacs.002 reports. Without its own status or reason, it has that of the group with its
+// OrgnlMsgId. The fields of reason may be empty.
+func (t *Transaction) GetStatus() (code, groupCode StatusCode, reason Reason) {
+	group := t.message.statusGroups[t.Original.MessageID]
 	source := cmp.Or(t.element.findChild("StsRsnInf"), group.findChild("StsRsnInf"))
 	groupCode = StatusCode(group.getText("GrpSts"))
 	reason = Reason{Code: ReasonCode(strings.Clone(source.getText("Rsn", "Cd"))), Text: joinReasonTexts(source)}

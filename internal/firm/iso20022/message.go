@@ -107,6 +107,8 @@ type Message struct {
 	sharedReason *Reason
 	// inherited has, by name, the elements that apply to each transaction without its own.
 	inherited map[string]inheritedElement
+	// statusGroups has, by OrgnlMsgId, the groups of a pacs.002 that report on payments. It has nil if several differ in their status.
+	statusGroups map[string]*element
 }
 
 type inheritedElement struct {
@@ -199,15 +201,24 @@ func (m *Message) readTransactions() error {
 	if len(sources) > MaxTransactions {
 		return fmt.Errorf("the message has %d transactions, expected at most %d", len(sources), MaxTransactions)
 	}
+	groups := slices.Concat(parent.listChildren("OrgnlGrpInf"), parent.listChildren("OrgnlGrpInfAndSts"), parent.listChildren("OrgnlGrpInfAndCxl"))
 	m.inherited = make(map[string]inheritedElement)
 	for _, name := range inheritedNames {
 		source := m.header.findChild(name)
-		if groups := slices.Concat(parent.listChildren(name), parent.listChildren(name+"AndSts"), parent.listChildren(name+"AndCxl")); len(groups) == 1 && name == "OrgnlGrpInf" {
+		if len(groups) == 1 && name == "OrgnlGrpInf" {
 			source = groups[0]
 		}
 		m.inherited[name] = inheritedElement{element: source, digest: m.computeElementDigest(source)}
 	}
 	sharedGroup := readOriginalGroup(m.inherited["OrgnlGrpInf"].element)
+	for _, group := range groups {
+		// A transaction without a group of its own may belong to any of several.
+		if references := readOriginalGroup(group); references.NamesOtherMessageType() {
+			sharedGroup.MessageName = references.MessageName
+		} else if m.Kind == KindStatusReport {
+			m.addStatusGroup(references.MessageID, group)
+		}
+	}
 	for _, source := range sources {
 		m.Transactions = append(m.Transactions, m.readTransaction(source, sharedGroup))
 	}
@@ -225,6 +236,9 @@ func (m *Message) readTransaction(source *element, group References) *Transactio
 	}
 	if own := source.findChild("OrgnlGrpInf"); own != nil {
 		group = readOriginalGroup(own)
+	}
+	if m.Kind == KindRecallAnswer && strings.HasPrefix(group.MessageName, string(KindRecall)) {
+		group = References{} // It names the recall that is answered, and the other references name the payment.
 	}
 	t.Original = t.readOriginal(group)
 	if t.References = t.Original.References; m.Kind == KindReturn {

@@ -20,8 +20,9 @@ const (
 )
 
 var (
-	errKeysTooOld  = errors.New("no validator has shown the published encryption keys within the last 10 s")
+	errKeysTooOld  = errors.New("no validator has shown the registry, with the published encryption keys, within the last 10 s")
 	errKeyReplaced = errors.New("a --fallback-node shows another encryption key of the payer's or the payee's firm, which only a --node can confirm")
+	errModeChanged = errors.New("a --fallback-node shows that the payee has started or stopped answering instant payments, which only a --node can confirm")
 )
 
 // newFallbackReaders returns a client for each of config.FallbackURLs.
@@ -39,10 +40,11 @@ func newFallbackReaders(config client.Config) (readers []*client.Client, _ error
 }
 
 // ConfirmKeys asks the fallbacks, while the firm's own validators do not answer. Another firm's validator is not
-// believed about a new key. So a key stays in use only while one fallback answers and none shows another.
+// believed about a change. So a firm's key, and whether it answers instant payments, stay in use only while one fallback answers and none shows another value.
 func (k *Keyring) ConfirmKeys(ctx context.Context) {
 	k.mutex.Lock()
 	trustedKeys, trustedHeight, age := k.publishedKeys, k.registryHeight, time.Since(k.confirmationTime)
+	isInstantPayee := k.isInstantPayee
 	k.mutex.Unlock()
 	if trustedKeys == nil || age < confirmationAge {
 		return
@@ -55,7 +57,7 @@ func (k *Keyring) ConfirmKeys(ctx context.Context) {
 		readers.Go(func() { registries[index], _ = fallback.GetRegistry(ctx) }) // A failure confirms nothing.
 	}
 	readers.Wait()
-	isConfirmed, isReplaced := false, make(map[protocol.FirmID]bool)
+	isConfirmed, isReplaced, hasModeChanged := false, make(map[protocol.FirmID]bool), make(map[protocol.FirmID]bool)
 	for _, registry := range registries {
 		if registry == nil || registry.Height < trustedHeight {
 			continue
@@ -63,12 +65,13 @@ func (k *Keyring) ConfirmKeys(ctx context.Context) {
 		isConfirmed = isConfirmed || registry.Height >= minHeight
 		for _, firm := range registry.Firms {
 			isReplaced[firm.ID] = isReplaced[firm.ID] || firm.EncryptionKey != trustedKeys[firm.ID]
+			hasModeChanged[firm.ID] = hasModeChanged[firm.ID] || firm.AnswersInstantPayments != isInstantPayee[firm.ID]
 		}
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if isConfirmed && k.confirmationTime.Before(startTime) {
-		k.confirmationTime, k.isReplaced = startTime, isReplaced
+		k.confirmationTime, k.isReplaced, k.hasModeChanged = startTime, isReplaced, hasModeChanged
 		k.expireSealers(startTime, false)
 	}
 }

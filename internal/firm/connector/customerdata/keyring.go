@@ -1,6 +1,7 @@
 package customerdata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,9 +57,9 @@ type Keyring struct {
 	// sealersTime is when sealersByPayee was last empty.
 	sealersTime time.Time
 	// confirmationTime is the start of the latest read of the registry, at an own validator or a fallback. isReplaced is
-	// set for the firms whose keys differed in it from publishedKeys.
-	confirmationTime time.Time
-	isReplaced       map[protocol.FirmID]bool
+	// set for the firms whose keys differed in it from publishedKeys, and hasModeChanged for those that differed from isInstantPayee.
+	confirmationTime           time.Time
+	isReplaced, hasModeChanged map[protocol.FirmID]bool
 }
 
 // NewKeyring returns the keyring of the firm of config, whose private keys are in keyDirectory. ledger has config too.
@@ -120,7 +121,7 @@ func (k *Keyring) loadPublishedKeys(ctx context.Context) error {
 	defer k.mutex.Unlock()
 	k.expireSealers(startTime, !maps.Equal(k.publishedKeys, publishedKeys))
 	k.publishedKeys, k.firms, k.refreshTime, k.registryHeight = publishedKeys, firms, startTime, registry.Height
-	k.confirmationTime, k.isReplaced, k.ownFirm, k.isInstantPayee = startTime, nil, ownFirm, isInstantPayee
+	k.confirmationTime, k.isReplaced, k.hasModeChanged, k.ownFirm, k.isInstantPayee = startTime, nil, nil, ownFirm, isInstantPayee
 	return nil
 }
 
@@ -198,7 +199,7 @@ func (k *Keyring) ListFirms(ctx context.Context) ([]protocol.FirmID, error) {
 	return slices.Clone(k.firms), err
 }
 
-// AnswersInstantPayments reports what payee has announced in a registry that is at most maxKeyAge old, or else in the last one that was read.
+// AnswersInstantPayments reports what payee has announced in a registry that is at most maxKeyAge old.
 func (k *Keyring) AnswersInstantPayments(ctx context.Context, payee protocol.FirmID) (isAnswering bool, err error) {
 	k.mutex.Lock()
 	isOld := time.Since(k.confirmationTime) > maxKeyAge
@@ -208,8 +209,11 @@ func (k *Keyring) AnswersInstantPayments(ctx context.Context, payee protocol.Fir
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.isInstantPayee == nil {
-		return false, err
+	switch {
+	case time.Since(k.confirmationTime) > maxKeyAge:
+		return false, cmp.Or(err, errKeysTooOld)
+	case k.hasModeChanged[payee]:
+		return false, errModeChanged
 	}
 	return k.isInstantPayee[payee], nil
 }

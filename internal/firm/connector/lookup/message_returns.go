@@ -36,13 +36,13 @@ func (f *Finder) FindOriginal(ctx context.Context, caller *tokens.Token, transac
 	var err error
 	if unlisted == nil {
 		originals.payers = []protocol.FirmID{listedAccount.Firm()}
-		matches, err = f.findSettledCredits(ctx, originals)
+		matches, err = f.findCredits(ctx, originals)
 	}
 	// Another firm may have a payment with the same TxId.
 	isCertain := len(matches) > 0 && (slices.ContainsFunc(matches, isUnique) || receiver.Agent.LedgerAccount != "" || slices.ContainsFunc(matches, isFromReceiver))
 	if !isCertain && err == nil {
 		if originals.payers, err = f.Keyring.ListFirms(ctx); err == nil {
-			matches, err = f.findSettledCredits(ctx, originals)
+			matches, err = f.findCredits(ctx, originals)
 		}
 	}
 	candidates := matches
@@ -62,6 +62,7 @@ func (f *Finder) FindOriginal(ctx context.Context, caller *tokens.Token, transac
 		reason := finality.NewOutageReason("look up the original: %v", err)
 		reason.IsOutage = !errors.Is(err, errUnreadableSubject)
 		return nil, reason
+	case len(candidates) == 1 && candidates[0].Record.Status != client.StatusSettled: // It may settle later.
 	// Only a unique reference shows that the routing table has changed, and not that another firm has the same TxId.
 	case len(candidates) == 1 && (isUnique(candidates[0]) || !lacksReceiver && (unlisted != nil || candidates[0].Key.Firm == listedAccount.Firm())):
 		return candidates[0], nil
@@ -76,9 +77,10 @@ func (f *Finder) FindOriginal(ctx context.Context, caller *tokens.Token, transac
 	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "no such payment to this firm was found up to height %d", f.Ledger.MinHeight())
 }
 
-// findSettledCredits omits the payments of another message than the stated one, unless a UETR identifies them: a
+// findCredits returns the settled payments to this firm, and its reservations in any state, which the sender of a return may mean too.
+// It omits those of another message than the stated one, unless a UETR identifies them: a
 // service between the firms may have replaced the MsgId, but a payer may also reuse every other reference.
-func (f *Finder) findSettledCredits(ctx context.Context, s *search) ([]*Payment, error) {
+func (f *Finder) findCredits(ctx context.Context, s *search) ([]*Payment, error) {
 	matches, err := f.findPayments(ctx, s)
 	return filterPayments(matches, func(found *Payment) bool {
 		if found.isOfOtherMessage(s.stated) && s.stated.UETR == "" {
@@ -86,7 +88,7 @@ func (f *Finder) findSettledCredits(ctx context.Context, s *search) ([]*Payment,
 			return false
 		}
 		transfer := found.Record.Transfer
-		return found.Record.Status == client.StatusSettled && transfer != nil && transfer.Credit.Firm() == f.Firm
+		return (found.Record.Status == client.StatusSettled || found.Start != nil) && transfer != nil && transfer.Credit.Firm() == f.Firm
 	}), err
 }
 

@@ -34,12 +34,13 @@ func (f *Finder) AnswerStatusRequest(ctx context.Context, caller *tokens.Token, 
 // applyIncomingPayments completes a status from the firm's own payments, so that it is final only if exactly one own or
 // received payment matches request.
 func (f *Finder) applyIncomingPayments(ctx context.Context, caller *tokens.Token, request *iso20022.Transaction, candidates *candidateSet, own OwnAnswer, status *iso20022.TransactionStatus) {
-	if own != answerFinalIfUnique && caller.Rights&tokens.RightRead == 0 {
+	isOwnFinal := own == answerFinalIfUnique || own == answerFinalAfterPreviousLeg
+	if !isOwnFinal && caller.Rights&tokens.RightRead == 0 {
 		return
 	}
-	matches, err := f.findIncomingMatches(ctx, request, candidates)
+	matches, conflict, err := f.findIncomingMatches(ctx, request, candidates)
 	var incoming *Payment
-	if err == nil && own == answerFinalIfUnique {
+	if err == nil && isOwnFinal {
 		err = f.checkNoneIsSubject(matches, &request.Original)
 	} else if err == nil {
 		incoming, err = f.selectIncomingPayment(caller, request, matches, own)
@@ -47,11 +48,14 @@ func (f *Finder) applyIncomingPayments(ctx context.Context, caller *tokens.Token
 	switch {
 	case incoming != nil:
 		finality.ApplyOutcome(status, incoming.GetOutcome())
-	case errors.Is(err, ErrAmbiguous) && own == answerFinalIfUnique:
+	case errors.Is(err, ErrAmbiguous) && isOwnFinal:
 		*status = request.NewStatus()
 		status.Reason = iso20022.NewReason(iso20022.ReasonMissingElement, "a payment of this firm and a received one have these references; give OrgnlGrpInf, DbtrAgt or ClrSysRef")
 	case err != nil && !errors.Is(err, ErrAmbiguous):
 		finality.ApplyOutcome(status, finality.NewFailure(client.CodeUnavailable, "search the incoming payments: %v", err))
+	case own == answerFinalAfterPreviousLeg && len(matches) == 0 && conflict == nil:
+		finality.ApplyOutcome(status, finality.NewFailure(finality.CodeKeyInUse, "this firm has forwarded a payment with these references, whose previous leg may have them too, and has not arrived; "+
+			"give the receiver as InstdAgt, or ClrSysRef, or send the original message again"))
 	}
 }
 
@@ -78,6 +82,9 @@ const (
 	answerWithoutMessage
 	// answerFinalIfUnique is a final status that holds only if no received payment matches too.
 	answerFinalIfUnique
+	// answerFinalAfterPreviousLeg is answerFinalIfUnique for a payment that this firm forwards. Only the arrival of the previous leg
+	// shows whether that has the same references.
+	answerFinalAfterPreviousLeg
 	answerCertain
 	// AnswerResubmitted is answerCertain for a pending resubmission, which the next block normally decides.
 	AnswerResubmitted
@@ -154,6 +161,9 @@ func (f *Finder) applyOwnPayment(request *iso20022.Transaction, found *Payment, 
 		return AnswerResubmitted
 	case hasPosition || status.Code == iso20022.StatusPending:
 		return answerCertain
+	// Only a UETR or a DbtrAgt lets such references name a received payment.
+	case found.hasPreviousLeg && !isAddressed && !f.isOwnAgent(found.debtorAgent) && (stated.UETR != "" || stated.DebtorAgent != iso20022.Agent{}):
+		return answerFinalAfterPreviousLeg
 	}
 	return answerFinalIfUnique
 }
@@ -208,13 +218,13 @@ func (f *Finder) findCounterparty(request *iso20022.Transaction) (_ protocol.Fir
 	return 0, false
 }
 
-// findIncomingMatches is findPayments for the payments to this firm. One without a message gets its generated MsgId.
-func (f *Finder) findIncomingMatches(ctx context.Context, request *iso20022.Transaction, candidates *candidateSet) (_ []*Payment, err error) {
+// findIncomingMatches is findPayments for the payments to this firm. One without a message gets its generated MsgId. conflict is that of search.
+func (f *Finder) findIncomingMatches(ctx context.Context, request *iso20022.Transaction, candidates *candidateSet) (_ []*Payment, conflict *Payment, err error) {
 	counterparty, isAddressed := f.findCounterparty(request)
 	incoming := &search{stated: &request.Original, payers: []protocol.FirmID{counterparty}, candidates: candidates}
 	if !isAddressed {
 		if incoming.payers, err = f.Keyring.ListFirms(ctx); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		incoming.payers = slices.DeleteFunc(incoming.payers, func(firm protocol.FirmID) bool { return firm == f.Firm })
 	}
@@ -224,7 +234,7 @@ func (f *Finder) findIncomingMatches(ctx context.Context, request *iso20022.Tran
 			found.Description.MessageID = f.IDs.DerivePaymentHeader(f.Firm, time.Time{}, identifiers.FormatPosition(found.Record.Position)).MessageID
 		}
 	}
-	return matches, err
+	return matches, incoming.conflict, err
 }
 
 // mayBeSubject reports whether stated may name received, an element of findIncomingMatches.

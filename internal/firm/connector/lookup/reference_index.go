@@ -38,7 +38,7 @@ var (
 	ErrAmbiguous       = errors.New("several payments have these references")
 )
 
-// referenceIndex finds the firm's latest settled and rejected payments by the references that do not decide their transfer IDs.
+// referenceIndex finds the firm's latest payments, of every kind and in every state, by the references that do not decide their transfer IDs.
 // It is read from the ledger when a search needs it, and in the background once the firm uses payments without a UETR.
 type referenceIndex struct {
 	finder           *Finder
@@ -124,7 +124,8 @@ func (x *referenceIndex) FindKeys(ctx context.Context, references *iso20022.Refe
 		for index := range segment.entries {
 			if entry := &segment.entries[index]; entry.needsKey && !slices.Contains(unreadablePayers, entry.key.Firm) {
 				unreadablePayers = append(unreadablePayers, entry.key.Firm)
-			} else if hashes.mayMatch(&entry.hashes) && slices.Contains(payers, entry.key.Firm) {
+			} else if hashes.mayMatch(&entry.hashes) && slices.Contains(payers, entry.key.Firm) && !slices.Contains(keys, entry.key) {
+				// The start and the settlement of a pending transfer each have an entry if they were read separately.
 				if keys = append(keys, entry.key); len(keys) > MaxCandidates {
 					return nil, nil, ErrAmbiguous
 				}
@@ -275,24 +276,38 @@ func (x *referenceIndex) updateIndex(ctx context.Context, height uint64) error {
 	return nil
 }
 
-// readSegment returns nil if several blocks have more than MaxMovementCount movements.
+// readSegment returns nil if several blocks have more than maxMovementCount movements. A rejection and the start of a pending transfer count as one.
 func (x *referenceIndex) readSegment(ctx context.Context, fromHeight, toHeight uint64, maxMovementCount int) (*indexSegment, error) {
 	segment := &indexSegment{fromHeight: fromHeight, toHeight: toHeight}
-	var unparsed []*client.Movement
-	visit := func(source *client.Movement) (_ bool, err error) {
-		segment.movementCount++
-		// A transfer inside the firm has two movements.
-		if key, isPayment := getPaymentKey(source); isPayment && (source.Amount < 0 || key.Firm != x.finder.Firm) {
-			unparsed = append(unparsed, source)
+	var unparsed []*protocol.Transfer
+	// payment is nil for a movement that needs no entry.
+	addMovement := func(payment *protocol.Transfer) (_ bool, err error) {
+		if segment.movementCount++; payment != nil {
+			unparsed = append(unparsed, payment)
 		}
 		if len(unparsed) == ParseBatchLength {
 			err, unparsed = x.addEntries(ctx, segment, unparsed), nil
 		}
 		return segment.movementCount <= maxMovementCount || fromHeight == toHeight, err
 	}
-	isComplete, err := x.finder.ScanFeed(ctx, fromHeight, toHeight, visit)
+	isStarted := make(map[protocol.TransferKey]bool)
+	isComplete, err := x.finder.scanStarts(ctx, fromHeight, toHeight, func(start *protocol.Transfer) (bool, error) {
+		isStarted[start.GetPaymentKey()] = true
+		return addMovement(start)
+	})
 	if isComplete {
-		isComplete, err = x.finder.scanRejections(ctx, fromHeight, toHeight, visit)
+		isComplete, err = x.finder.ScanFeed(ctx, fromHeight, toHeight, func(source *client.Movement) (bool, error) {
+			switch key, isPayment := getPaymentKey(source); {
+			case isPayment && isStarted[key]:
+				return true, nil
+			case isPayment && (source.Amount < 0 || key.Firm != x.finder.Firm): // A transfer inside the firm has two movements.
+				return addMovement(source.Transfer)
+			}
+			return addMovement(nil)
+		})
+	}
+	if isComplete {
+		isComplete, err = x.finder.scanRejections(ctx, fromHeight, toHeight, addMovement)
 	}
 	if !isComplete {
 		return nil, err
@@ -301,19 +316,19 @@ func (x *referenceIndex) readSegment(ctx context.Context, fromHeight, toHeight u
 }
 
 // addEntries adds those of payments that have a message.
-func (x *referenceIndex) addEntries(ctx context.Context, segment *indexSegment, payments []*client.Movement) error {
+func (x *referenceIndex) addEntries(ctx context.Context, segment *indexSegment, payments []*protocol.Transfer) error {
 	entries := make([]indexEntry, len(payments))
 	err := ForEachIndex(len(payments), func(index int) error {
-		sealed, err := x.finder.ReadSealedTransfer(ctx, payments[index].Transfer)
+		sealed, err := x.finder.ReadSealedTransfer(ctx, payments[index])
 		if err != nil {
 			return err
 		}
 		payload, err := x.finder.Keyring.ReadContentOrNothing(ctx, sealed)
 		if err == nil && payload.NeedsKey {
 			x.hasUnreadable.Store(true)
-			entries[index].key, entries[index].needsKey = getPaymentKey(payments[index])
+			entries[index].key, entries[index].needsKey = payments[index].GetPaymentKey(), true
 		} else if err == nil && payload.Transaction != nil {
-			entries[index].key, _ = getPaymentKey(payments[index])
+			entries[index].key = payments[index].GetPaymentKey()
 			entries[index].hashes = x.hashReferences(&payload.Transaction.References)
 		}
 		return err

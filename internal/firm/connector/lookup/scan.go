@@ -56,25 +56,58 @@ func (f *Finder) ScanFeed(ctx context.Context, fromHeight, toHeight uint64, visi
 }
 
 // scanRejections is ScanFeed for the debits that the ledger has rejected.
-func (f *Finder) scanRejections(ctx context.Context, fromHeight, toHeight uint64, visit func(*client.Movement) (bool, error)) (isComplete bool, _ error) {
-	for query := (client.ListQuery{FromHeight: fromHeight, Limit: firstPageLength}); ; {
-		page, err := f.Ledger.ListRejections(ctx, f.Firm, query)
+func (f *Finder) scanRejections(ctx context.Context, fromHeight, toHeight uint64, visit func(*protocol.Transfer) (bool, error)) (isComplete bool, _ error) {
+	return scanPages(fromHeight, toHeight, func(query client.FeedQuery) ([]client.TransferRecord, client.Checkpoint, error) {
+		page, err := f.Ledger.ListRejections(ctx, f.Firm, client.ListQuery{FromHeight: query.FromHeight, Cursor: query.Cursor, Limit: query.Limit})
+		if err != nil {
+			return nil, client.Checkpoint{}, err
+		}
+		return page.Transfers, client.Checkpoint{Next: page.Next, HasMore: page.HasMore}, nil
+	}, func(record *client.TransferRecord) (bool, error) {
+		if transfer := record.Transfer; transfer != nil && !transfer.Kind.NeedsAgent() && !transfer.Kind.IsSignedEnding() && !markers.IsMarker(transfer) {
+			return visit(transfer)
+		}
+		return true, nil
+	})
+}
+
+// scanStarts is ScanFeed for the entries that start a pending transfer from the firm, or a reservation to it.
+func (f *Finder) scanStarts(ctx context.Context, fromHeight, toHeight uint64, visit func(*protocol.Transfer) (bool, error)) (isComplete bool, _ error) {
+	return scanPages(fromHeight, toHeight, func(query client.FeedQuery) ([]client.TransferRecord, client.Checkpoint, error) {
+		query.Firm = f.Firm
+		page, err := readWithPermit(ctx, f, func(ctx context.Context) (*client.PendingFeedPage, error) { return f.Ledger.GetPendingFeed(ctx, query) })
+		if client.GetCode(err) == client.CodeUnknownRoute {
+			return nil, client.Checkpoint{}, nil // The validator's release has no pending transfers.
+		} else if err != nil {
+			return nil, client.Checkpoint{}, err
+		}
+		return page.Transfers, page.Checkpoint, nil
+	}, func(record *client.TransferRecord) (bool, error) {
+		if !record.Status.HasEnding() {
+			return true, nil
+		}
+		return visit(record.Transfer)
+	})
+}
+
+// scanPages visits the records of the blocks from fromHeight to toHeight that readPage lists, while visit returns true.
+func scanPages(fromHeight, toHeight uint64, readPage func(client.FeedQuery) ([]client.TransferRecord, client.Checkpoint, error), visit func(*client.TransferRecord) (bool, error)) (isComplete bool, _ error) {
+	for query := (client.FeedQuery{FromHeight: fromHeight, Limit: firstPageLength}); ; {
+		records, end, err := readPage(query)
 		if err != nil {
 			return false, err
 		}
-		for _, record := range page.Transfers {
-			if record.Position.Height > toHeight {
+		for index := range records {
+			if records[index].Position.Height > toHeight {
 				return true, nil
 			}
-			if transfer := record.Transfer; transfer != nil && !transfer.Kind.NeedsAgent() && !transfer.Kind.IsSignedEnding() && !markers.IsMarker(transfer) {
-				if isContinued, err := visit(&client.Movement{Position: record.Position, Amount: -transfer.Amount, Transfer: transfer}); !isContinued || err != nil {
-					return false, err
-				}
+			if isContinued, err := visit(&records[index]); !isContinued || err != nil {
+				return false, err
 			}
 		}
-		if !page.HasMore {
+		if !end.HasMore {
 			return true, nil
 		}
-		query.FromHeight, query.Cursor, query.Limit = 0, page.Next, min(4*query.Limit, client.MaxPageLength)
+		query.FromHeight, query.Cursor, query.Limit = 0, end.Next, min(4*query.Limit, client.MaxPageLength)
 	}
 }

@@ -39,6 +39,8 @@ type Payment struct {
 	sender, debtorAgent iso20022.Agent
 	// mayBeForwarded is set if the message names a creditor's agent beyond its receiver.
 	mayBeForwarded bool
+	// hasPreviousLeg is set if the message's sender is not its debtor's agent, and so has received the payment.
+	hasPreviousLeg bool
 	// isUnreadable is set if the reference may have a message that this connector cannot decrypt.
 	isUnreadable bool
 }
@@ -94,6 +96,7 @@ func (f *Finder) ReadPayment(ctx context.Context, caller *tokens.Token, candidat
 				found.deadline = protocol.Time(end.Time.UnixMilli())
 			}
 		}
+		found.hasPreviousLeg = transfer.ReturnOf == nil && transaction.GetSender().IsExplicit && !found.sender.Matches(found.debtorAgent)
 		found.mayBeForwarded = transaction.GetReceiver().IsExplicit && !transaction.GetCreditorAgent().Matches(transaction.GetReceiver().Agent)
 	} else if found.isUnreadable && transfer.ReturnOf != nil {
 		found.Description.TransactionID = "" // The generated RtrId would contradict that of the message.
@@ -360,6 +363,9 @@ func (p *Payment) FindStoredDifference(stated iso20022.Description) string {
 	// Released connectors did not compare these, and neither names another payment of the ledger.
 	if stated.CreditorAgent = (iso20022.Agent{}); !identifiers.IsPosition(stated.ClearingReference) {
 		stated.ClearingReference = ""
+	}
+	if stated.NamesOtherMessageType() {
+		stated.MessageName = "" // Release 0.5 did not compare it.
 	}
 	if stated.UETR == "" && p.isOfOtherMessage(&stated) {
 		return "MsgId"
