@@ -196,23 +196,25 @@ func TestObserverBelievesNoOutcomeAndResendsWhatItsValidatorLost(t *testing.T) {
 	t.Parallel()
 	n := startDevnet(t, 1)
 	faulty := startFaultyValidator(t, n.urls[0])
-	observer := n.configureObserver("observer", faulty.URL, n.urls[0]).startProcess()
+	dependent, observer := n.configureObserver("dependent", faulty.URL).startProcess(), n.configureObserver("observer", faulty.URL, n.urls[0]).startProcess()
+	dependent.waitUntilReady()
 	observer.waitUntilReady()
 	transaction := &protocol.Transaction{Expiry: protocol.Time(time.Now().Add(time.Hour).UnixMilli()), Transfers: []protocol.Transfer{newTransfer(0, 1, 1)}}
 	require.NoError(t, transaction.Sign(n.genesis.Hash(), n.readSigner(0, protocol.RolePayment)))
-	endpoint := client.Endpoint{URL: observer.url, HTTPClient: http.DefaultClient}
 	for index, test := range []struct {
+		observer     *observerProcess
 		falseOutcome client.Outcome
 		status       client.TransferStatus
 		code         client.Code
 	}{
-		{client.Outcome{Status: client.StatusRefused, Code: client.CodeRateLimited}, client.StatusRefused, client.CodeRateLimited},
-		{client.Outcome{Status: client.StatusRefused, Code: client.CodeInvalidSignature}, client.StatusRefused, client.CodeOverloaded},
-		{client.Outcome{Status: client.StatusPending}, client.StatusPending, ""},
-		{client.Outcome{Status: client.StatusSettled, Result: protocol.ResultSettled, Position: protocol.Position{Height: 1}}, client.StatusPending, ""},
+		{dependent, client.Outcome{Status: client.StatusRefused, Code: client.CodeRateLimited}, client.StatusRefused, client.CodeRateLimited},
+		{dependent, client.Outcome{Status: client.StatusRefused, Code: client.CodeInvalidSignature}, client.StatusRefused, client.CodeOverloaded},
+		{observer, client.Outcome{Status: client.StatusPending}, client.StatusPending, ""},
+		{dependent, client.Outcome{Status: client.StatusSettled, Result: protocol.ResultSettled, Position: protocol.Position{Height: 1}}, client.StatusPending, ""},
 	} {
 		faulty.falseOutcome.Store(&test.falseOutcome)
 		var outcome client.Outcome
+		endpoint := client.Endpoint{URL: test.observer.url, HTTPClient: http.DefaultClient}
 		require.NoError(t, endpoint.Submit(context.Background(), [][]byte{transaction.Encoded}, client.SubmitOptions{}, func(received client.Outcome) { outcome = received }))
 		if count := int(faulty.droppedCount.Load()); outcome.Status != test.status || outcome.Code != test.code || count != index+1 {
 			t.Fatalf("the outcome is %+v after %d dropped submissions, expected %+v", outcome, count, test)

@@ -33,7 +33,7 @@ type Health struct {
 type Diagnosis struct {
 	// Validator is nil if none of the node's keys is in the current snapshot.
 	Validator *protocol.ValidatorID `json:"validator,omitempty"`
-	// Observer is set only by an observer. The stake, the beacon and the equivocators are then as one of its validators sees them.
+	// Observer is set only by an observer. The stake and the beacon are then as the validator that reaches the least sees them.
 	Observer *ObserverStatus `json:"observer,omitempty"`
 	// State names the restart phase, such as "recovering", "catching_up" or "voting".
 	State string `json:"state"`
@@ -68,7 +68,7 @@ type Diagnosis struct {
 
 // ObserverStatus describes the validators that an observer follows.
 type ObserverStatus struct {
-	// Firm runs them. It is nil until one has answered.
+	// Firm runs them. Unless it is configured, it is nil until one has answered, and while they disagree.
 	Firm       *protocol.FirmID    `json:"firm,omitempty"`
 	Validators []ObservedValidator `json:"validators"`
 }
@@ -77,6 +77,8 @@ type ObserverStatus struct {
 type ObservedValidator struct {
 	URL    string `json:"url"`
 	Height uint64 `json:"height"`
+	// Validator is the ID that it last named as its own, or nil.
+	Validator *protocol.ValidatorID `json:"validator,omitempty"`
 	// Problem is empty while the validator is current, accepts transactions, and has failed no recent request.
 	Problem string `json:"problem,omitzero"`
 }

@@ -24,7 +24,7 @@ var derivedKeySources = map[string]string{
 	"api_address":      "listen_ip and api_port",
 	"operator_address": "operator_port",
 	"site":             "the node's site",
-	"observer":         "role, follows and observer_tls_ca_file",
+	"observer":         "role, follows, observer_firm and observer_tls_ca_file",
 	"observer_keys":    "the observers' observer_key",
 }
 
@@ -114,7 +114,7 @@ func (i *Inventory) buildConfig(entry *Node, observerKeys []protocol.PublicKey, 
 	roleSettings := i.ValidatorSettings
 	if entry.Role == RoleObserver {
 		roleSettings = i.ObserverSettings
-		fields["observer"] = node.ObserverConfig{Validators: followedURLs, KeyFile: "keys/observer.pem", TLSCAFile: i.ObserverTLSCAFile}
+		fields["observer"] = node.ObserverConfig{Validators: followedURLs, Firm: i.ObserverFirm, KeyFile: "keys/observer.pem", TLSCAFile: i.ObserverTLSCAFile}
 	} else {
 		maps.Copy(fields, map[string]any{
 			"key_directory": "keys", "peer_address": joinHostPort(entry.ListenIP, entry.PeerPort), "site": entry.Site, "observer_keys": observerKeys,

@@ -56,8 +56,10 @@ type Inventory struct {
 	ValidatorSettings Settings `json:"validator_settings,omitempty"`
 	ObserverSettings  Settings `json:"observer_settings,omitempty"`
 	// ObserverTLSCAFile is node.ObserverConfig.TLSCAFile.
-	ObserverTLSCAFile string  `json:"observer_tls_ca_file,omitempty"`
-	Nodes             []*Node `json:"nodes"`
+	ObserverTLSCAFile string `json:"observer_tls_ca_file,omitempty"`
+	// ObserverFirm is node.ObserverConfig.Firm.
+	ObserverFirm *protocol.FirmID `json:"observer_firm,omitempty"`
+	Nodes        []*Node          `json:"nodes"`
 
 	nodesByName map[string]*Node
 }

@@ -33,16 +33,14 @@ type ObserverSource struct {
 	// Keys may follow the validator over TLS.
 	Keys []protocol.PublicKey
 	// ReadObject returns nil for an absent object. Its arguments are unchecked.
-	ReadObject   func(kind uint8, key []byte) []byte
-	GetLagBlocks func() uint64
+	ReadObject func(kind uint8, key []byte) []byte
 	// GetTime returns the wall clock with the corrections of consensus.
 	GetTime func() time.Time
 }
 
 // Report is a validator's state, as its observers need it.
 type Report struct {
-	Height    uint64 `json:"height"`
-	LagBlocks uint64 `json:"lag_blocks"`
+	Height uint64 `json:"height"`
 	// StaleCause is empty if the validator shows its head, and DeliveryCause if it also accepts transactions.
 	StaleCause    string `json:"stale_cause,omitzero"`
 	DeliveryCause string `json:"delivery_cause,omitzero"`
@@ -97,7 +95,7 @@ func (s *Server) getObserverReport(c *call) error {
 		}
 	}
 	// The head is read after the gate, so it is at least the one that opened it.
-	report.LagBlocks, report.Height = s.observers.GetLagBlocks(), s.ledger.Head().Header.Height
+	report.Height = s.ledger.Head().Header.Height
 	return c.writeJSON(http.StatusOK, &report)
 }
 

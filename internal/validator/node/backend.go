@@ -53,16 +53,25 @@ func (n *node) ListEvidence() ([]client.Evidence, error) {
 	}
 	proofs := make([]client.Evidence, 0, len(records))
 	for index, record := range records {
-		message, err := consensus.DecodeMessage(record)
+		_, evidence, err := decodeEvidence(record)
 		if err != nil {
 			return nil, fmt.Errorf("evidence record %d: %w", index, err)
 		}
-		evidence, isEvidence := message.(*consensus.Evidence)
-		if !isEvidence {
-			return nil, fmt.Errorf("evidence record %d has kind %s", index, message.Kind())
-		}
-		slot := evidence.GetSlot()
-		proofs = append(proofs, client.Evidence{Validator: slot.Signer, Round: slot.Round, Period: slot.Period, Kind: slot.Kind.String(), Proof: record})
+		proofs = append(proofs, evidence)
 	}
 	return proofs, nil
+}
+
+// decodeEvidence returns record as a message, and in the API's form. It verifies no signature.
+func decodeEvidence(record []byte) (*consensus.Evidence, client.Evidence, error) {
+	message, err := consensus.DecodeMessage(record)
+	if err != nil {
+		return nil, client.Evidence{}, err
+	}
+	evidence, isEvidence := message.(*consensus.Evidence)
+	if !isEvidence {
+		return nil, client.Evidence{}, fmt.Errorf("has kind %s", message.Kind())
+	}
+	slot := evidence.GetSlot()
+	return evidence, client.Evidence{Validator: slot.Signer, Round: slot.Round, Period: slot.Period, Kind: slot.Kind.String(), Proof: record}, nil
 }

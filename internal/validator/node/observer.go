@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +18,12 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// haltTolerance is the time by which an observer may notice a halt before its validator does.
-const haltTolerance = time.Second
+const (
+	// haltTolerance is the time by which an observer may notice a halt before its validator does.
+	haltTolerance = time.Second
+	// downloadRetryDelay bounds the work that a false height causes.
+	downloadRetryDelay = 50 * time.Millisecond
+)
 
 var (
 	errNoCurrentValidator = errors.New("it has no recent block, and none of the validators that it observes is current")
@@ -90,20 +93,22 @@ func (o *observer) followValidators(ctx context.Context) error {
 		if !o.isGateOpen.Load() {
 			o.isGateOpen.Store(o.hasPassedFence())
 		}
-		if slices.ContainsFunc(o.validators.ListPreferred(), func(link upstream.Link) bool { return link.Report.Height > height }) {
-			startTime := time.Now()
-			// The validators record each failed download, and the next report causes another attempt.
-			if block, batches, err := o.downloader.FetchBlockWithBatches(ctx, height+1, catchup.PriorityRequired, o.verifyDownloadedBlock); err == nil {
-				o.metrics.observeTask("obtain_batches", startTime)
-				if err := o.applyBlock(ctx, block, batches); err != nil && ctx.Err() == nil {
-					return err
-				}
-				continue
+		if o.getClaimedHeight() <= height {
+			select {
+			case <-changed:
+			case <-ctx.Done():
 			}
+			continue
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		startTime := time.Now()
+		block, batches, err := o.downloader.FetchBlockWithBatches(ctx, height+1, catchup.PriorityRequired, o.verifyDownloadedBlock)
+		if err != nil {
+			sleep(ctx, downloadRetryDelay) // The validators record each failed download.
+			continue
+		}
+		o.metrics.observeTask("obtain_batches", startTime)
+		if err := o.applyBlock(ctx, block, batches); err != nil && ctx.Err() == nil {
+			return err
 		}
 	}
 	return nil
@@ -164,15 +169,18 @@ func (o *observer) GetFreshness() api.Freshness {
 		return freshness
 	}
 	freshness.Err = errNoCurrentValidator
-	for _, link := range o.validators.ListPreferred() {
-		if !link.IsCurrent() {
-			continue
-		}
-		if link.GetHeadAge()+haltTolerance > o.getStallTime() || link.Report.Height > o.ledger.Head().Header.Height && link.DescribeProblem() == "" {
+	height := o.ledger.Head().Header.Height
+	for _, link := range o.validators.ListAnswering() {
+		switch lagBlocks := max(link.Report.Height, height) - height; {
+		case !link.IsCurrent():
+		case o.isFarBehind(lagBlocks):
+			freshness.Err = fmt.Errorf("it has no recent block, and a validator reports %d later ones", lagBlocks)
+		case link.GetHeadAge()+haltTolerance > o.getStallTime() || lagBlocks > 0 && link.DescribeProblem() == "":
 			freshness.Err = nil
-			break
+			return freshness
+		default:
+			freshness.Err = errOldBlocks
 		}
-		freshness.Err = errOldBlocks
 	}
 	return freshness
 }
@@ -182,16 +190,25 @@ func (o *observer) CheckDelivery() error {
 	return cmp.Or(o.GetFreshness().Err, o.Forwarder.CheckDelivery())
 }
 
+// getLagBlocks counts reported blocks only as far as the observer's own ledger confirms them: it must be advancing, and its head
+// must be as old as their rounds. So a false height has no effect on an observer that is current, or whose ledger has halted.
 func (o *observer) getLagBlocks() uint64 {
-	height := o.ledger.Head().Header.Height
-	target := max(height, o.provenHeight.Load(), o.initialStoredHeight)
-	for _, link := range o.validators.ListPreferred() {
-		target = max(target, link.Report.Height+link.Report.LagBlocks)
+	header := &o.ledger.Head().Header
+	target := max(header.Height, o.provenHeight.Load(), o.initialStoredHeight)
+	if headAge := o.getConsortiumTime().Sub(time.UnixMilli(int64(header.Timestamp))); headAge > 0 && !o.isStalled() {
+		target = max(target, min(o.getClaimedHeight(), header.Height+o.parameters.CountRounds(header, headAge)))
 	}
-	return target - height
+	return target - header.Height
 }
 
-func (o *observer) getClaimedHeight() uint64 { return o.ledger.Head().Header.Height + o.getLagBlocks() }
+func (o *observer) getClaimedHeight() (height uint64) {
+	for _, link := range o.validators.ListLinks() {
+		if link.Err == nil {
+			height = max(height, link.Report.Height)
+		}
+	}
+	return height
+}
 
 // raiseTarget has one caller at a time.
 func (o *observer) raiseTarget(height uint64) {

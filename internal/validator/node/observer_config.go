@@ -27,6 +27,8 @@ const (
 type ObserverConfig struct {
 	// Validators are the URLs of their APIs, in the order of preference.
 	Validators []string `json:"validators"`
+	// Firm owns the observer: its access keys export blocks and read the metrics. The default is the firm that all validators name.
+	Firm *protocol.FirmID `json:"firm,omitempty"`
 	// KeyFile is the path or PKCS #11 URI of an Ed25519 key that is in each validator's observer_keys. URLs with TLS need it.
 	KeyFile string `json:"key_file,omitempty"`
 	// TLSCAFile replaces the system's authorities for the validators' certificates.

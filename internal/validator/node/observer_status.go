@@ -3,21 +3,28 @@ package node
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
+	"github.com/dovetail-clearing/dovetail/internal/validator/consensus"
 	"github.com/dovetail-clearing/dovetail/internal/validator/upstream"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// networkView is what only a member of the peer network can know. An observer copies it from one of its validators.
+// networkView is what only a member of the peer network can know, as the observer's validators tell it. It is immutable.
 type networkView struct {
+	// diagnosis and versions are the least favorable answers, so one validator cannot hide an outage or an old release.
 	diagnosis client.Diagnosis
 	versions  client.Versions
-	evidence  []client.Evidence
-	// firm runs the validators, and so the observer. It outlives the rest.
-	firm *protocol.FirmID
+	// evidence is verified.
+	evidence []client.Evidence
+	// claimedIDs has the registered ID that each validator last named as its own, by its index in the configuration.
+	claimedIDs map[int]protocol.ValidatorID
 }
 
 // runMonitor refreshes the network view, and logs why the observer is stalled, until ctx ends.
@@ -41,22 +48,86 @@ func (o *observer) runMonitor(ctx context.Context) {
 // fetchNetworkView leaves empty what no validator tells.
 func (o *observer) fetchNetworkView(ctx context.Context) *networkView {
 	previous := o.networkView.Load()
-	view := &networkView{firm: previous.firm, evidence: previous.evidence}
-	if diagnosis, err := upstream.Get[client.Diagnosis](ctx, o.validators, "/v1/diagnosis"); err == nil {
-		view.diagnosis = *diagnosis
+	view := &networkView{evidence: slices.Clone(previous.evidence), claimedIDs: make(map[int]protocol.ValidatorID)}
+	maps.Copy(view.claimedIDs, previous.claimedIDs)
+	diagnoses, validators := upstream.GetAll[client.Diagnosis](ctx, o.validators, "/v1/diagnosis"), o.ledger.Head().Registry.Validators
+	lacksEvidence := false
+	for index, diagnosis := range diagnoses {
+		if diagnosis == nil {
+			continue
+		}
+		if id := diagnosis.Validator; id != nil && int(*id) < len(validators) {
+			view.claimedIDs[index] = *id
+		}
+		lacksEvidence = lacksEvidence || slices.ContainsFunc(diagnosis.Equivocators, func(id protocol.ValidatorID) bool { return !view.hasEvidence(id) })
 	}
-	if id, validators := view.diagnosis.Validator, o.ledger.Head().Registry.Validators; id != nil && int(*id) < len(validators) {
-		view.firm = new(validators[*id].Firm)
-	}
-	if versions, err := upstream.Get[client.Versions](ctx, o.validators, "/v1/versions"); err == nil {
-		view.versions = *versions
-	}
-	if len(view.diagnosis.Equivocators) > len(view.evidence) {
-		if list, err := upstream.Get[wire.EvidenceList](ctx, o.validators, "/v1/evidence"); err == nil {
-			view.evidence = list.Evidence
+	versions, links := upstream.GetAll[client.Versions](ctx, o.validators, "/v1/versions"), o.validators.ListLinks()
+	view.diagnosis = selectLowestStake(diagnoses, links, func(d *client.Diagnosis) (uint64, uint64) { return d.ReachableStake, d.TotalStake })
+	view.versions = selectLowestStake(versions, links, func(v *client.Versions) (uint64, uint64) { return v.ReadyStake, v.TotalStake })
+	if lacksEvidence {
+		for _, list := range upstream.GetAll[wire.EvidenceList](ctx, o.validators, "/v1/evidence") {
+			if list != nil {
+				o.addEvidence(view, list.Evidence)
+			}
 		}
 	}
 	return view
+}
+
+// selectLowestStake returns the answer with the lowest share of stake, among those of the current validators if one has answered.
+// answers is parallel to links.
+func selectLowestStake[Answer any](answers []*Answer, links []upstream.Link, getStake func(*Answer) (stake, totalStake uint64)) (selected Answer) {
+	lowestRank := math.Inf(1)
+	for index, answer := range answers {
+		if answer == nil {
+			continue
+		}
+		stake, totalStake := getStake(answer)
+		rank := min(float64(stake)/float64(max(totalStake, 1)), 1)
+		if !links[index].IsCurrent() {
+			rank += 2
+		}
+		if rank < lowestRank {
+			selected, lowestRank = *answer, rank
+		}
+	}
+	return selected
+}
+
+func (v *networkView) hasEvidence(id protocol.ValidatorID) bool {
+	return slices.ContainsFunc(v.evidence, func(evidence client.Evidence) bool { return evidence.Validator == id })
+}
+
+// addEvidence adds one valid proof for each further equivocator. It stops at an invalid one, which bounds what a faulty validator costs.
+func (o *observer) addEvidence(view *networkView, claims []client.Evidence) {
+	for _, claim := range claims {
+		proof, evidence, err := decodeEvidence(claim.Proof)
+		if err != nil {
+			return
+		} else if view.hasEvidence(evidence.Validator) {
+			continue
+		}
+		set, err := o.sets.getForHeight(evidence.Round)
+		if err != nil || !consensus.VerifyEvidence(o.network, consensus.NewKeyring(*o.parameters, set, new(keys.Directory)), proof) {
+			return
+		}
+		view.evidence = append(view.evidence, evidence)
+	}
+}
+
+// getOwner returns the configured firm, or else the one that all validators that have answered name, or nil.
+func (o *observer) getOwner(view *networkView) *protocol.FirmID {
+	if firm := o.config.Observer.Firm; firm != nil {
+		return firm
+	}
+	var firms []protocol.FirmID
+	for _, id := range view.claimedIDs {
+		firms = append(firms, o.ledger.Head().Registry.Validators[id].Firm)
+	}
+	if firms = slices.Compact(firms); len(firms) == 1 {
+		return &firms[0]
+	}
+	return nil
 }
 
 // Diagnose implements api.Backend.
@@ -65,14 +136,21 @@ func (o *observer) Diagnose() client.Diagnosis {
 	pendingCount, oldestAge := o.MeasurePending()
 	remote := &view.diagnosis
 	diagnosis := client.Diagnosis{
-		State: "observing", Observer: &wire.ObserverStatus{Firm: view.firm},
+		State: "observing", Observer: &wire.ObserverStatus{Firm: o.getOwner(view)},
 		LagBlocks: o.getLagBlocks(), BlockAgeMillis: o.getBlockAge().Milliseconds(), IsAdvancing: o.ledger.GetHeadTime().After(o.startTime) && !o.isStalled(),
 		TotalStake: remote.TotalStake, ReachableStake: remote.ReachableStake, UnreachableFirms: remote.UnreachableFirms,
-		UnreachableValidators: remote.UnreachableValidators, Beacon: remote.Beacon, Equivocators: remote.Equivocators,
+		UnreachableValidators: remote.UnreachableValidators, Beacon: remote.Beacon,
 		Resources: o.listDiagnosedResources(), PendingTransfers: pendingCount, OldestPendingAgeMillis: oldestAge.Milliseconds(),
 	}
+	for _, evidence := range view.evidence {
+		diagnosis.Equivocators = append(diagnosis.Equivocators, evidence.Validator)
+	}
 	for _, link := range o.validators.ListLinks() {
-		diagnosis.Observer.Validators = append(diagnosis.Observer.Validators, wire.ObservedValidator{URL: link.URL, Height: link.Report.Height, Problem: link.DescribeProblem()})
+		observed := wire.ObservedValidator{URL: link.URL, Height: link.Report.Height, Problem: link.DescribeProblem()}
+		if id, isKnown := view.claimedIDs[link.Index]; isKnown {
+			observed.Validator = &id
+		}
+		diagnosis.Observer.Validators = append(diagnosis.Observer.Validators, observed)
 	}
 	if !o.MayShowHead() {
 		diagnosis.State = "catching_up"

@@ -173,7 +173,7 @@ func (n *node) openDataPlane(fetcher *catchup.Fetcher) {
 
 func (n *node) runTasks(parent context.Context, listeners []*httplistener.Listener) error {
 	observers := &api.ObserverSource{
-		Keys: n.config.ObserverKeys, GetLagBlocks: n.getLagBlocks, GetTime: n.getConsortiumTime,
+		Keys: n.config.ObserverKeys, GetTime: n.getConsortiumTime,
 		ReadObject: func(kind uint8, key []byte) []byte { return n.fetcher.ReadObject(catchup.Kind(kind), key) },
 	}
 	ctx, err := n.startTasks(parent, api.Config{Signatures: n.pool.GetSignatureCache(), Observers: observers}, listeners)

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/validator/api"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
@@ -19,17 +17,16 @@ import (
 )
 
 const (
-	submitTimeout  = 2 * time.Second
 	reviewInterval = 100 * time.Millisecond
-	// A transaction is sent again after resendInterval even if its validator stays healthy, and after refusalBackoff if that lacked capacity.
-	resendInterval = 10 * time.Second
-	refusalBackoff = time.Second
+	// An acknowledged transaction goes to the next validator once resendInterval and minResendBlocks have passed, so a halt moves
+	// none. One that every validator refuses is sent again after refusalBackoff.
+	resendInterval  = 10 * time.Second
+	minResendBlocks = 4
+	refusalBackoff  = time.Second
 	// maxRetainedBytes bounds the transfers that await their block. Operations have as much again, so no flood blocks a revocation.
 	maxRetainedBytes = 256 << 20
 	// retainedEntryBytes estimates the memory of a decoded transfer and its map entries.
 	retainedEntryBytes = 256
-	// maxRequestBytes fits a request body in base64.
-	maxRequestBytes = wire.MaxRequestBytes / 2
 )
 
 var (
@@ -39,7 +36,7 @@ var (
 )
 
 // Forwarder passes transactions to a validator, and keeps each until it has its positions or has expired. If that validator
-// fails, another gets the same bytes. It takes no outcome from a validator. It is safe for concurrent use.
+// fails, or no block takes the transaction, the next gets the same bytes. It takes no outcome from a validator. It is safe for concurrent use.
 type Forwarder struct {
 	validators *Validators
 	ledger     *ledger.Ledger
@@ -56,45 +53,13 @@ type Forwarder struct {
 type retainedTransaction struct {
 	*protocol.Transaction
 	acceptTime time.Time
-	// holder and resendTime belong to Run once the transaction is retained. holder is nil unless a validator has acknowledged it.
-	holder     *Link
-	resendTime time.Time
+	// The other fields belong to Run once the transaction is retained. verdict is that of the last send, at sendTime and sendHeight.
+	verdict    verdict
+	sendTime   time.Time
+	sendHeight uint64
+	// spareCopyCount counts the further validators that get it without a wait, so that none can delay a revocation.
+	spareCopyCount int
 }
-
-// verdict is what a validator did with a transaction. The zero value means that it may have queued it.
-type verdict struct {
-	// holder has queued it.
-	holder *Link
-	// isDecided means that the validator's ledger has a result for it, or is past its expiry.
-	isDecided bool
-	refusal   error
-}
-
-// refusalError is a validator's refusal. It is always reported as retryable, because only the observer's own ledger proves a final one.
-type refusalError struct {
-	code   wire.Code
-	detail string
-	delay  time.Duration
-}
-
-func newRefusal(code wire.Code, detail string, retryAfterMillis int64) *refusalError {
-	delay := refusalBackoff
-	if retryAfterMillis > 0 {
-		delay = time.Duration(min(retryAfterMillis, wire.MaxWaitMillis)) * time.Millisecond
-	}
-	return &refusalError{code, detail, delay}
-}
-
-func (e *refusalError) Error() string {
-	return fmt.Sprintf("the observer's validator answers %.40s: %.300s", e.code, e.detail)
-}
-
-func (e *refusalError) Is(target error) bool {
-	return e.code == wire.CodeRateLimited && target == api.ErrFirmQuota
-}
-
-// RetryDelay implements api.RetryDelayer.
-func (e *refusalError) RetryDelay() time.Duration { return e.delay }
 
 // NewForwarder returns a Forwarder that sends nothing again until Run.
 func NewForwarder(validators *Validators, source *ledger.Ledger) *Forwarder {
@@ -106,14 +71,10 @@ func NewForwarder(validators *Validators, source *ledger.Ledger) *Forwarder {
 
 // CheckDelivery returns ErrNoDelivery unless a validator accepts transactions.
 func (f *Forwarder) CheckDelivery() error {
-	if len(f.listDeliverers()) == 0 {
+	if !slices.ContainsFunc(f.validators.ListLinks(), func(link Link) bool { return link.canDeliver() }) {
 		return ErrNoDelivery
 	}
 	return nil
-}
-
-func (f *Forwarder) listDeliverers() []Link {
-	return slices.DeleteFunc(f.validators.listAnswering(), func(link Link) bool { return !link.canDeliver() })
 }
 
 // CheckCapacity implements api.Backend. A firm may hold as much as is still free, so its flood leaves capacity to the others.
@@ -165,31 +126,25 @@ func (f *Forwarder) SubmitAll(transactions []*protocol.Transaction) []error {
 	if err := f.checkRetainedBytes(2 * maxRetainedBytes); err != nil {
 		return slices.Repeat([]error{err}, len(transactions))
 	}
-	verdicts, errs := f.sendAll(context.Background(), transactions), make([]error, len(transactions))
+	verdicts, errs := f.sendAll(context.Background(), transactions, nil), make([]error, len(transactions))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	now := time.Now()
+	now, height := time.Now(), f.ledger.Head().Header.Height
 	for index, transaction := range transactions {
 		fingerprint := maphash.Bytes(f.hashSeed, transaction.Encoded)
 		if f.retained[fingerprint] != nil {
 			continue
 		}
-		if errs[index] = verdicts[index].refusal; errs[index] == nil {
-			f.retained[fingerprint] = &retainedTransaction{Transaction: transaction, acceptTime: now}
-			f.retained[fingerprint].recordVerdict(verdicts[index], now)
+		if errs[index] = verdicts[index].getRefusal(); errs[index] == nil {
+			retained := &retainedTransaction{Transaction: transaction, acceptTime: now, verdict: verdicts[index], sendTime: now, sendHeight: height}
+			if transaction.Operation != nil {
+				retained.spareCopyCount = len(f.validators.endpoints) - 1
+			}
+			f.retained[fingerprint] = retained
 			f.countTransaction(transaction, 1)
 		}
 	}
 	return errs
-}
-
-func (t *retainedTransaction) recordVerdict(result verdict, now time.Time) {
-	switch t.holder, t.resendTime = result.holder, now; {
-	case result.holder != nil || result.isDecided:
-		t.resendTime = now.Add(resendInterval)
-	case result.refusal != nil && !errors.Is(result.refusal, ErrNoDelivery):
-		t.resendTime = now.Add(refusalBackoff)
-	}
 }
 
 // countTransaction adds transaction to the totals if sign is 1, and subtracts it if sign is -1. It needs f.mutex.
@@ -215,6 +170,15 @@ func (f *Forwarder) releaseTransaction(transaction *protocol.Transaction) {
 
 // Run releases decided transactions, and sends those again that may be lost, until ctx ends.
 func (f *Forwarder) Run(ctx context.Context) {
+	// Operations have their own loop, so that a revocation waits for no transfers.
+	var loops sync.WaitGroup
+	loops.Go(func() { f.reviewRetained(ctx, true) })
+	f.reviewRetained(ctx, false)
+	loops.Wait()
+}
+
+// reviewRetained is Run for either the operations or the other transactions.
+func (f *Forwarder) reviewRetained(ctx context.Context, selectsOperations bool) {
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
 	for reviewedHead := f.ledger.Head(); ; {
@@ -226,10 +190,13 @@ func (f *Forwarder) Run(ctx context.Context) {
 		f.mutex.Lock()
 		transactions := slices.Collect(maps.Values(f.retained))
 		f.mutex.Unlock()
+		transactions = slices.DeleteFunc(transactions, func(transaction *retainedTransaction) bool {
+			return (transaction.Operation != nil) != selectsOperations
+		})
 		if head := f.ledger.Head(); head != reviewedHead {
 			transactions, reviewedHead = f.releaseDecided(transactions, head), head
 		}
-		f.resendLost(ctx, transactions)
+		f.resendLost(ctx, transactions, reviewedHead.Header.Height)
 	}
 }
 
@@ -255,84 +222,65 @@ func (f *Forwarder) releaseDecided(transactions []*retainedTransaction, head *ex
 	return open
 }
 
-func (f *Forwarder) resendLost(ctx context.Context, transactions []*retainedTransaction) {
-	links, now := f.validators.ListLinks(), time.Now()
-	lost := slices.DeleteFunc(transactions, func(transaction *retainedTransaction) bool {
-		holder := transaction.holder
-		return now.Before(transaction.resendTime) && (holder == nil || holder.session.Err() == nil && links[holder.Index].canDeliver())
-	})
+// isOverdue reports whether the ledger has advanced to height for so long that a block should have taken t.
+func (t *retainedTransaction) isOverdue(height uint64) bool {
+	return time.Since(t.sendTime) >= resendInterval && height >= t.sendHeight+minResendBlocks
+}
+
+// mayBeLost takes the result of ListLinks.
+func (t *retainedTransaction) mayBeLost(links []Link, height uint64) bool {
+	switch recipient := t.verdict.recipient; {
+	case recipient == nil:
+		return errors.Is(t.verdict.getRefusal(), ErrNoDelivery) || time.Since(t.sendTime) >= refusalBackoff
+	case !t.verdict.isAcknowledged || t.spareCopyCount > 0 || t.isOverdue(height):
+		return true
+	default:
+		return recipient.session.Err() != nil || !links[recipient.Index].canDeliver()
+	}
+}
+
+// resendLost sends each transaction that may be lost to the validator after its last recipient. None of transactions has all of its positions at height.
+func (f *Forwarder) resendLost(ctx context.Context, transactions []*retainedTransaction, height uint64) {
+	links := f.validators.ListLinks()
+	lost := slices.DeleteFunc(transactions, func(transaction *retainedTransaction) bool { return !transaction.mayBeLost(links, height) })
 	// A payer may depend on the order in which it submitted.
 	slices.SortFunc(lost, func(a, b *retainedTransaction) int { return a.acceptTime.Compare(b.acceptTime) })
-	bodies := make([]*protocol.Transaction, len(lost))
-	for index, transaction := range lost {
+	// The last group has no recipient.
+	groups, hasDropped := make([][]*retainedTransaction, len(links)+1), make([]bool, len(links))
+	for _, transaction := range lost {
+		index := len(links)
+		if recipient := transaction.verdict.recipient; recipient != nil {
+			index = recipient.Index
+			// An honest validator holds a transaction until its predecessor has a position.
+			hasDropped[index] = hasDropped[index] || transaction.isOverdue(height) && transaction.Predecessor == nil
+		}
+		groups[index] = append(groups[index], transaction)
+	}
+	for index := range links {
+		if hasDropped[index] {
+			f.validators.recordDrop(index)
+		}
+	}
+	for _, group := range groups {
+		if len(group) > 0 {
+			f.resendGroup(ctx, group)
+		}
+	}
+}
+
+// resendGroup takes transactions with the same last recipient.
+func (f *Forwarder) resendGroup(ctx context.Context, group []*retainedTransaction) {
+	bodies := make([]*protocol.Transaction, len(group))
+	for index, transaction := range group {
 		bodies[index] = transaction.Transaction
 	}
-	for index, result := range f.sendAll(ctx, bodies) {
-		if refusal, isRefusal := errors.AsType[*refusalError](result.refusal); result.isDecided || isRefusal && !refusal.code.IsRetryable() {
-			f.releaseTransaction(bodies[index])
-		} else {
-			lost[index].recordVerdict(result, time.Now())
+	for index, result := range f.sendAll(ctx, bodies, group[0].verdict.recipient) {
+		transaction := group[index]
+		transaction.verdict, transaction.sendTime, transaction.sendHeight = result, time.Now(), f.ledger.Head().Header.Height
+		transaction.spareCopyCount = max(transaction.spareCopyCount-1, 0)
+		// The ledger never shows that a transfer takes no position, such as a leg beside a used ID. One of the validators is honest.
+		if result.finalCount == len(f.validators.endpoints) {
+			f.releaseTransaction(transaction.Transaction)
 		}
-	}
-}
-
-// sendAll returns a verdict for each of transactions. It splits them to fit the limits of a request.
-func (f *Forwarder) sendAll(ctx context.Context, transactions []*protocol.Transaction) (verdicts []verdict) {
-	for len(transactions) > 0 {
-		count, byteCount, entryCount := 0, 0, 0
-		for ; count < min(len(transactions), wire.MaxRequestTransactions); count++ {
-			byteCount, entryCount = byteCount+len(transactions[count].Encoded), entryCount+transactions[count].EntryCount()
-			if byteCount > maxRequestBytes || entryCount > wire.MaxRequestTransfers {
-				break
-			}
-		}
-		verdicts, transactions = append(verdicts, f.sendRequest(ctx, transactions[:count])...), transactions[count:]
-	}
-	return verdicts
-}
-
-// sendRequest tries the next validator only if one has certainly queued nothing, because a refusal promises that.
-func (f *Forwarder) sendRequest(parent context.Context, transactions []*protocol.Transaction) []verdict {
-	encoded := make([][]byte, len(transactions))
-	for index, transaction := range transactions {
-		encoded[index] = transaction.Encoded
-	}
-	refusal := ErrNoDelivery
-	for _, link := range f.listDeliverers() {
-		verdicts := make([]verdict, len(transactions))
-		ctx, cancel := link.newRequestContext(parent, submitTimeout)
-		// The observer has checked the accounts with its client's access, which the validator does not know.
-		options := client.SubmitOptions{IsRetry: true, CertifiesRejections: true}
-		err := f.validators.endpoints[link.Index].Submit(ctx, encoded, options, func(outcome client.Outcome) {
-			if index := outcome.TransactionIndex; index >= 0 && index < len(verdicts) {
-				verdicts[index].addOutcome(&outcome, &link)
-			}
-		})
-		cancel()
-		problem, isProblem := errors.AsType[*wire.Problem](err)
-		if err == nil {
-			return verdicts
-		} else if !isProblem {
-			f.validators.recordFailure(link.Index, fmt.Errorf("did not acknowledge transactions: %w", err))
-			return make([]verdict, len(transactions))
-		} else if problem.Code == wire.CodeOverloaded || problem.Code == wire.CodeRateLimited {
-			refusal = newRefusal(problem.Code, problem.Detail, problem.RetryAfterMillis)
-		}
-	}
-	return slices.Repeat([]verdict{{refusal: refusal}}, len(transactions))
-}
-
-// addOutcome combines the outcomes of a transaction's transfers: one that is pending outweighs a refusal, and that outweighs a result.
-func (v *verdict) addOutcome(outcome *wire.Outcome, link *Link) {
-	// The observer's ledger will show a conflict too, and refuses another firm's account by itself.
-	isDecided := outcome.Status != wire.StatusRefused || outcome.Code == wire.CodeIDConflict || outcome.Code == wire.CodeGroupConflict || outcome.Code == wire.CodeUnauthorizedAccount
-	switch {
-	case outcome.Status == wire.StatusPending:
-		*v = verdict{holder: link}
-	case v.holder != nil || v.refusal != nil:
-	case isDecided:
-		v.isDecided = true
-	default:
-		*v = verdict{refusal: newRefusal(outcome.Code, outcome.Detail, outcome.RetryAfterMillis)}
 	}
 }

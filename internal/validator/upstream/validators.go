@@ -31,14 +31,17 @@ const (
 	minReportSpacing  = 5 * time.Millisecond
 	reconnectInterval = 250 * time.Millisecond
 	errorLogInterval  = 30 * time.Second
-	// For failurePenalty after a failed request, a validator is used only if no other is current.
+	// For failurePenalty after a request that failed, or a download that another validator finished sooner, a validator is asked last.
 	failurePenalty = 10 * time.Second
+	// For dropPenalty after it has acknowledged a transaction that took no position, a validator gets submissions last.
+	dropPenalty = 10 * time.Minute
 	// maxReportedHeight keeps arithmetic on a report far from overflow.
 	maxReportedHeight = 1<<40 - 1
 )
 
 var (
 	errNoAnswer = errors.New("has not answered yet")
+	errDropped  = fmt.Errorf("acknowledged a transaction that no block has taken for %v", resendInterval)
 	errSilent   = fmt.Errorf("has not answered for %v", maxReportAge)
 )
 
@@ -70,6 +73,7 @@ type Link struct {
 	session                               context.Context
 	requestTime, receiveTime, failureTime time.Time
 	failure                               error
+	overtakenTime, dropTime               time.Time
 }
 
 // IsCurrent reports whether the validator answers, and shows its head.
@@ -83,6 +87,21 @@ func (l *Link) GetHeadAge() time.Duration {
 func (l *Link) canDeliver() bool { return l.IsCurrent() && l.Report.DeliveryCause == "" }
 
 func (l *Link) hasFailedRecently() bool { return time.Since(l.failureTime) < failurePenalty }
+
+// getPenaltyEnd returns the zero time if duration has passed since start.
+func getPenaltyEnd(start time.Time, duration time.Duration) time.Time {
+	if time.Since(start) >= duration {
+		return time.Time{}
+	}
+	return start.Add(duration)
+}
+
+func (l *Link) getDownloadPenaltyEnd() time.Time {
+	if l.failureTime.After(l.overtakenTime) {
+		return getPenaltyEnd(l.failureTime, failurePenalty)
+	}
+	return getPenaltyEnd(l.overtakenTime, failurePenalty)
+}
 
 // DescribeProblem returns "" for a validator that is current, delivers transactions and has not failed recently.
 func (l *Link) DescribeProblem() string {
@@ -103,10 +122,10 @@ func (l *Link) DescribeProblem() string {
 type Validators struct {
 	config    Config
 	endpoints []client.Endpoint
-	// downloadSlots has a semaphore for each catchup.Priority.
-	downloadSlots [2]chan struct{}
-	stop          context.CancelFunc
-	polls         sync.WaitGroup
+	// downloadSlots and hedgeSlots have a semaphore for each catchup.Priority.
+	downloadSlots, hedgeSlots [2]chan struct{}
+	stop                      context.CancelFunc
+	polls                     sync.WaitGroup
 
 	mutex   sync.Mutex
 	links   []Link
@@ -119,6 +138,7 @@ func Connect(config Config) *Validators {
 	v := &Validators{config: config, stop: stop, changed: make(chan struct{})}
 	for priority := range v.downloadSlots {
 		v.downloadSlots[priority] = make(chan struct{}, maxConcurrentDownloads)
+		v.hedgeSlots[priority] = make(chan struct{}, maxHedgedDownloads)
 	}
 	for index, address := range config.URLs {
 		v.endpoints = append(v.endpoints, client.Endpoint{URL: address, HTTPClient: config.HTTPClient, Network: config.Network.String()})
@@ -157,17 +177,8 @@ func (v *Validators) ListLinks() []Link {
 	return links
 }
 
-// ListPreferred returns the validators that answer. It omits those that failed recently, if another is current.
-func (v *Validators) ListPreferred() []Link {
-	links := v.listAnswering()
-	if slices.ContainsFunc(links, func(link Link) bool { return link.IsCurrent() && !link.hasFailedRecently() }) {
-		links = slices.DeleteFunc(links, func(link Link) bool { return link.hasFailedRecently() })
-	}
-	return links
-}
-
-// listAnswering returns the validators that answer: the current ones first, and those that failed recently last.
-func (v *Validators) listAnswering() []Link {
+// ListAnswering returns the validators that answer: the current ones first, and those that failed recently last.
+func (v *Validators) ListAnswering() []Link {
 	var current, stale, failed []Link
 	for _, link := range v.ListLinks() {
 		switch {
@@ -183,17 +194,21 @@ func (v *Validators) listAnswering() []Link {
 	return slices.Concat(current, stale, failed)
 }
 
-// Get decodes the first answer of a validator to the request for path into a new value.
-func Get[Value any](ctx context.Context, v *Validators, path string) (*Value, error) {
-	for _, link := range v.listAnswering() {
-		requestContext, cancel := link.newRequestContext(ctx, reportTimeout)
-		value := new(Value)
-		err := v.endpoints[link.Index].Get(requestContext, path, nil, value)
-		if cancel(); err == nil {
-			return value, nil
-		}
+// GetAll requests path from every validator that answers, and returns the decoded responses by Link.Index, or nil for each that fails.
+func GetAll[Value any](ctx context.Context, v *Validators, path string) []*Value {
+	values := make([]*Value, len(v.config.URLs))
+	var requests sync.WaitGroup
+	for _, link := range v.ListAnswering() {
+		requests.Go(func() {
+			requestContext, cancel := link.newRequestContext(ctx, reportTimeout)
+			defer cancel()
+			if value := new(Value); v.endpoints[link.Index].Get(requestContext, path, nil, value) == nil {
+				values[link.Index] = value
+			}
+		})
 	}
-	return nil, fmt.Errorf("no validator answers %s", path)
+	requests.Wait()
+	return values
 }
 
 // newRequestContext returns a context that also ends with the session.
@@ -215,6 +230,23 @@ func (v *Validators) recordFailure(index int, err error) {
 		v.config.Logger.Warn("a request to a validator failed", "url", link.URL, "error", err)
 	}
 	link.FailureCount, link.failure, link.failureTime = link.FailureCount+1, err, time.Now()
+}
+
+// recordOvertaken makes the other validators preferred for downloads.
+func (v *Validators) recordOvertaken(indexes []int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, index := range indexes {
+		v.links[index].overtakenTime = time.Now()
+	}
+}
+
+// recordDrop makes the other validators preferred for submissions.
+func (v *Validators) recordDrop(index int) {
+	v.recordFailure(index, errDropped)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.links[index].dropTime = time.Now()
 }
 
 func (v *Validators) updateLink(index int, update func(*Link)) {
@@ -255,8 +287,8 @@ func (v *Validators) runSession(parent context.Context, index int) error {
 		if cancel(); err != nil {
 			return err
 		}
-		if max(report.Height, report.LagBlocks) > maxReportedHeight {
-			return fmt.Errorf("it reports height %d and lag_blocks %d, expected at most %d", report.Height, report.LagBlocks, maxReportedHeight)
+		if report.Height > maxReportedHeight {
+			return fmt.Errorf("it reports height %d, expected at most %d", report.Height, maxReportedHeight)
 		}
 		height = report.Height
 		v.updateLink(index, func(link *Link) {
