@@ -36,6 +36,8 @@ type attempt struct {
 	// unreportedCounts is parallel to items, and counts the transfers that the validator has not reported.
 	unreportedCounts         []int
 	byteCount, transferCount int
+	// byteLimit does not apply to the item at exemptIndex.
+	byteLimit, exemptIndex int
 	// isRetry reports that a validator may have accepted one of the items before.
 	isRetry bool
 	// awaitedCount counts the items that list this attempt.
@@ -51,13 +53,33 @@ type attempt struct {
 	hasFailed bool
 }
 
-func newAttempt(d *dispatcher, v *validator) *attempt { return &attempt{dispatcher: d, validator: v} }
+func newAttempt(d *dispatcher, v *validator) *attempt {
+	return &attempt{dispatcher: d, validator: v, byteLimit: v.getAllowedBytes()}
+}
+
+// extendLimit makes room for one more item, or for the validator's bypassBytes.
+func (a *attempt) extendLimit() {
+	a.byteLimit, a.exemptIndex = max(a.byteLimit, a.byteCount+a.validator.bypassBytes), len(a.items)
+}
+
+// countBypassingBytes returns the size of the items that the validator accepted after it had refused one.
+func (a *attempt) countBypassingBytes() (byteCount int) {
+	hasRefusal := false
+	for _, sent := range a.items {
+		if !sent.isDone() && !slices.Contains(sent.attempts, a) {
+			hasRefusal = true
+		} else if hasRefusal {
+			byteCount += len(sent.getEncoded())
+		}
+	}
+	return byteCount
+}
 
 // tryAddItem returns false if the request is full.
 func (a *attempt) tryAddItem(added *item) bool {
 	s := added.submission
 	byteCount, transferCount := len(added.getEncoded()), s.transactions[added.index].EntryCount()
-	isFull := a.byteCount+byteCount > a.validator.getAllowedBytes() || a.transferCount+transferCount > MaxRequestTransfers || len(a.items) == MaxRequestTransactions
+	isFull := a.byteCount+byteCount > a.byteLimit && len(a.items) > a.exemptIndex || a.transferCount+transferCount > MaxRequestTransfers || len(a.items) == MaxRequestTransactions
 	if isFull && len(a.items) > 0 {
 		return false
 	}
@@ -129,6 +151,9 @@ func (a *attempt) releaseWindow() {
 	// A request that was sent before a pause says nothing about the validator's state after it.
 	if !a.hasFailed && !a.sendTime.Before(v.resumeTime) {
 		v.recordAcceptance(a.byteCount)
+	}
+	if a.hasFailed {
+		v.bypassBytes = min(2*a.countBypassingBytes(), maxJoinedBytes/2)
 	}
 	for _, held := range a.heldItems {
 		if !held.isDone() {
@@ -229,7 +254,7 @@ func (a *attempt) recordFailure(now time.Time, cause error) {
 	sendSignal(a.dispatcher.wake)
 }
 
-// releaseItem removes an unresolved item from the attempt. If that was its last, it returns to the queue,
+// releaseItem removes an unresolved item from the attempt. If that was its last, it joins the retries,
 // where the validators' windows pace it, or else is deferred.
 func (a *attempt) releaseItem(released *item, shouldEnqueue bool, now time.Time) {
 	a.awaitedCount--
@@ -241,7 +266,7 @@ func (a *attempt) releaseItem(released *item, shouldEnqueue bool, now time.Time)
 	case released.submission.applyRefusals(released):
 		a.dispatcher.finishItem(released, a)
 	case shouldEnqueue && !released.needsOwnValidator && !prefersFallback:
-		a.dispatcher.enqueueItem(released)
+		a.dispatcher.enqueueRetry(released)
 		sendSignal(a.dispatcher.wake)
 	default:
 		a.dispatcher.deferItem(released, a.validator, now)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -13,6 +14,8 @@ const (
 	// signingInterval is the least time between two signatures of bundles that are not full, and so the longest
 	// wait of a payment while validators accept transactions.
 	signingInterval = 20 * time.Millisecond
+	// maxOpenSignatures makes payments wait for a slow signer here, where they can still join one bundle.
+	maxOpenSignatures = 4
 	// maxBundleBytes leaves room for a transaction's other fields.
 	maxBundleBytes = protocol.MaxTransactionBytes - 256
 )
@@ -29,6 +32,8 @@ type bundler struct {
 	signingTime time.Time
 	isScheduled bool
 	lastBundle  *bundle
+	// openSignatureCount counts the calls of the signer that have not returned.
+	openSignatureCount int
 }
 
 // bundle is one transaction of payments. Its sequences are in ready again once it has ended.
@@ -67,11 +72,14 @@ func (b *bundler) scheduleSigning(delay time.Duration) {
 	})
 }
 
-// startBundles signs all ready payments. While the previous bundle still waits for a validator, as in a backlog, the last
+// startBundles signs all ready payments. While the previous bundle still waits for its first request, as in a backlog, the last
 // of them wait for more: they could not be sent either.
 func (b *bundler) startBundles() {
 	isBlocked := b.lastBundle != nil && b.lastBundle.isQueued()
 	for len(b.ready) > 0 {
+		if b.openSignatureCount == maxOpenSignatures {
+			return // finishSignature continues
+		}
 		if isBlocked && !b.canFillBundle() {
 			b.scheduleSigning(signingInterval)
 			return
@@ -80,10 +88,19 @@ func (b *bundler) startBundles() {
 			var ctx context.Context
 			ctx, next.cancel = context.WithCancel(context.Background())
 			b.lastBundle, b.signingTime = next, time.Now().Add(signingInterval)
+			b.openSignatureCount++
 			go b.submitBundle(ctx, next)
 		}
 	}
 	b.ready = nil
+}
+
+func (b *bundler) finishSignature() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.openSignatureCount--; b.openSignatureCount == maxOpenSignatures-1 && !b.isScheduled {
+		b.startBundles()
+	}
 }
 
 func (b *bundler) canFillBundle() bool {
@@ -125,7 +142,7 @@ func (b *bundler) takeBundle() *bundle {
 	for ; len(b.ready) > 0; b.ready = b.ready[1:] {
 		next := b.ready[0]
 		count := size.addPayments(next.unsigned)
-		if count < len(next.unsigned) && len(taken.payments) > 0 {
+		if len(taken.payments) > 0 && (count < len(next.unsigned) || count > 0 && next.cancelledBundle != taken.sequences[0].cancelledBundle) {
 			break
 		}
 		if count > 0 {
@@ -138,7 +155,7 @@ func (b *bundler) takeBundle() *bundle {
 	return taken
 }
 
-// isQueued reports whether the bundle waits for a validator that accepts transactions.
+// isQueued reports whether the bundle waits for its first request.
 func (u *bundle) isQueued() bool {
 	if u.submission == nil || u.isCancelled {
 		return false
@@ -158,6 +175,7 @@ func (b *bundler) submitBundle(ctx context.Context, sent *bundle) {
 		}
 	}
 	transaction, err := b.client.SignWithDeadline(sent.payments[0].deadline, transfers...)
+	b.finishSignature()
 	if err != nil {
 		b.finishBundle(sent, func(_ int, unsigned *payment) {
 			unsigned.call.signerErr = err
@@ -201,7 +219,10 @@ func (b *bundler) newSubmission(sent *bundle, transaction *protocol.Transaction)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	sent.submission, s.isBundle, s.hasOnlyNewIDs = s, true, true
+	newOrder := s.order
 	for index, signed := range sent.payments {
+		signed.order = cmp.Or(signed.order, newOrder)
+		s.order = min(s.order, signed.order)
 		if signed.mayBeAccepted {
 			s.acceptedCounts[index]++
 		}
@@ -225,11 +246,17 @@ func (b *bundler) finishBundle(finished *bundle, resolve func(index int, unfinis
 			member.unsigned = slices.Concat(unfinished, member.unsigned)
 		}
 		if member.bundle = nil; len(member.unsigned) > 0 {
-			ready = append(ready, member)
+			ready, member.cancelledBundle = append(ready, member), nil
+			if finished.isCancelled {
+				member.cancelledBundle = finished
+			}
 		}
 	}
 	if b.lastBundle == finished {
 		b.lastBundle = nil
+	}
+	if finished.isCancelled {
+		b.ready, ready = ready, b.ready // the older calls go first
 	}
 	b.enqueueSequences(ready)
 }

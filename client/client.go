@@ -78,7 +78,9 @@ type Client struct {
 	config    Config
 	endpoints []Endpoint
 	preferred atomic.Int64 // index in endpoints
-	minHeight atomic.Uint64
+	// submissionCount gives each submission its order.
+	submissionCount atomic.Uint64
+	minHeight       atomic.Uint64
 	// ledgerTime is the latest that a validator of Config.URLs has reported.
 	ledgerTime atomic.Uint64
 

@@ -32,6 +32,8 @@ type dispatcher struct {
 	// queue has each *submission with unsent items, and queuedBytes their size.
 	queue       list.List
 	queuedBytes int
+	// retries precede queue in each request.
+	retries retryQueue
 	// deferred has the items that need a certain validator or a delay.
 	deferred     []*item
 	lastSendTime time.Time
@@ -56,7 +58,7 @@ type dispatcher struct {
 	candidates                []*validator
 }
 
-// item is one transaction of a submission. Unless it is done, it is either unsent, held, deferred or in attempts.
+// item is one transaction of a submission. Unless it is done, it is either unsent, held, in retries, deferred or in attempts.
 type item struct {
 	submission *submission
 	index      int
@@ -125,6 +127,15 @@ func (d *dispatcher) enqueueItem(unsent *item) {
 	d.queuedBytes += len(unsent.getEncoded())
 }
 
+// enqueueRetry takes an item that has no open attempt any more. A successor must not overtake it, so such a call keeps one queue.
+func (d *dispatcher) enqueueRetry(released *item) {
+	if released.submission.hasSuccessors {
+		d.enqueueItem(released)
+	} else {
+		d.retries.insertItem(released)
+	}
+}
+
 // finishItem follows the change that made an item done. It cancels the requests that only waited for it.
 func (d *dispatcher) finishItem(done *item, reporter *attempt) {
 	for _, open := range done.attempts {
@@ -145,7 +156,7 @@ func (d *dispatcher) run(firstCheckDelay time.Duration) {
 	for checkTime := time.Now().Add(firstCheckDelay); ; {
 		d.client.mutex.Lock()
 		if d.itemCount == 0 {
-			d.isRunning, d.deferred, d.queuedBytes = false, nil, 0
+			d.isRunning, d.deferred, d.queuedBytes, d.retries = false, nil, 0, retryQueue{}
 			d.queue.Init()
 			d.client.mutex.Unlock()
 			return
@@ -174,7 +185,7 @@ func (d *dispatcher) getPreferredIndex() int { return int(d.client.preferred.Loa
 
 // sendQueuedItems returns the time at which it can send more, or the zero time if that takes an event.
 func (d *dispatcher) sendQueuedItems(now time.Time) time.Time {
-	for d.queue.Len() > 0 {
+	for d.queue.Len() > 0 || len(d.retries.items) > 0 {
 		target := d.selectValidator(now)
 		switch {
 		case target == nil || target.getAllowedBytes() == 0:
@@ -183,17 +194,29 @@ func (d *dispatcher) sendQueuedItems(now time.Time) time.Time {
 			return target.resumeTime
 		}
 		sendTime := d.lastSendTime.Add(min(time.Duration(d.itemCount)*joinDelayPerTransaction, maxJoinDelay))
-		if now.Before(sendTime) && d.queuedBytes < min(fullRequestBytes, target.getAllowedBytes()) {
+		if now.Before(sendTime) && d.queuedBytes+d.retries.byteCount < min(fullRequestBytes, target.getAllowedBytes()) {
 			return sendTime
 		}
 		request := newAttempt(d, target)
-		for d.queue.Len() > 0 && d.takeTurn(request) {
-		}
+		d.addQueuedItems(request)
 		d.lastSendTime = now
 		d.requestCount++
 		request.start(now)
 	}
 	return time.Time{}
+}
+
+// addQueuedItems fills the window with the oldest retries. A validator may refuse those and accept others, so request also gets
+// unsent items and, after a refusal, the retries of another call.
+func (d *dispatcher) addQueuedItems(request *attempt) {
+	d.retries.moveItems(request, 0)
+	if request.validator.window == 0 {
+		request.extendLimit()
+		d.retries.addRotatedItems(request)
+	}
+	request.extendLimit()
+	for d.queue.Len() > 0 && d.takeTurn(request) {
+	}
 }
 
 // takeTurn moves items of the first queued submission to request, and reports whether that may have room for more.
@@ -240,12 +263,13 @@ func (d *dispatcher) refuseQueuedItems(code Code, cause error) {
 	for _, v := range own {
 		v.isMisconfigured = false
 	}
+	queued := slices.Clone(d.retries.items)
 	for element := d.queue.Front(); element != nil; element = element.Next() {
-		s := element.Value.(*submission)
-		for _, unsent := range s.unsent {
-			if !unsent.isDone() && s.refuseUnaccepted(unsent, Outcome{Status: StatusRefused, Code: code, Detail: getDetail(cause)}) {
-				d.finishItem(unsent, nil)
-			}
+		queued = append(queued, element.Value.(*submission).unsent...)
+	}
+	for _, refused := range queued {
+		if !refused.isDone() && refused.submission.refuseUnaccepted(refused, Outcome{Status: StatusRefused, Code: code, Detail: getDetail(cause)}) {
+			d.finishItem(refused, nil)
 		}
 	}
 }

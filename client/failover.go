@@ -204,12 +204,12 @@ func (b *idleTimeoutBody) Read(buffer []byte) (int, error) {
 
 func (r *read) send(ctx context.Context, endpoint *Endpoint) (*http.Response, error) {
 	header := http.Header{"Accept": {r.mediaType}}
+	if isRecentOnly(ctx) {
+		header.Set("Prefer", PreferRecent)
+	}
 	if r.body != nil {
 		header.Set("Content-Type", MediaTypeJSON)
 		return endpoint.send(ctx, http.MethodPost, r.path, r.query, header, bytes.NewReader(r.body))
-	}
-	if isRecentOnly(ctx) {
-		header.Set("Prefer", PreferRecent)
 	}
 	return endpoint.send(ctx, http.MethodGet, r.path, r.query, header, nil)
 }

@@ -134,6 +134,9 @@ func (d *dispatcher) sendAssignedItems(now time.Time) {
 			for len(v.assigned) > 0 && d.offerAssignedItem(request, v.assigned[0], now) {
 				v.assigned = v.assigned[1:]
 			}
+			if v.window == 0 && len(request.items) > 0 && d.selectValidator(now) == v {
+				d.addQueuedItems(request) // another refusal would pause v before they are sent
+			}
 			request.start(now)
 		}
 	}

@@ -78,8 +78,9 @@ type payment struct {
 	index     int
 	transfer  protocol.Transfer
 	byteCount int
-	// signingTime is that of its first bundle.
+	// signingTime and order are those of its first bundle.
 	signingTime time.Time
+	order       uint64
 	// deadline is that of Client.getRetryDeadline.
 	deadline protocol.Time
 	// mayBeAccepted reports that a validator may hold an earlier bundle with it.
@@ -92,6 +93,9 @@ type sequence struct {
 	// unsigned follow the part in bundle.
 	unsigned []*payment
 	bundle   *bundle // or nil
+	// cancelledBundle is its previous bundle, if another call cancelled that. It then shares the next only with the rest of that one,
+	// so that later calls cannot cancel it without end.
+	cancelledBundle *bundle
 }
 
 func (c *Client) newSendCall(transfers []protocol.Transfer, keepsOrder bool) *sendCall {

@@ -140,8 +140,10 @@ func (c *Client) Resubmit(ctx context.Context, transactions []*protocol.Transact
 
 // submission is the state of one call of Submit. Client.mutex guards it.
 type submission struct {
-	client       *Client
-	dispatcher   *dispatcher
+	client     *Client
+	dispatcher *dispatcher
+	// order rises with each call. A bundle has that of its oldest payment.
+	order        uint64
 	transactions []*protocol.Transaction
 	items        []item // parallel to transactions
 	offsets      []int  // outcomes[offsets[i]:offsets[i+1]] belong to transactions[i]
@@ -149,7 +151,7 @@ type submission struct {
 	// acceptedCounts is parallel to outcomes. It repeats this call's part of unresolvedID.acceptedCount,
 	// which a concurrent call for the same ID deletes when it learns the position.
 	acceptedCounts []int
-	// unsent has the items that wait in the dispatcher's queue.
+	// unsent has the items that wait in dispatcher.queue.
 	unsent []*item
 	// decided has the indexes of the outcomes that are definite and that the caller has not seen.
 	decided     []int
@@ -168,7 +170,7 @@ type submission struct {
 
 func (c *Client) newSubmission(transactions []*protocol.Transaction, earlierAttempts int) *submission {
 	s := &submission{
-		client: c, dispatcher: c.transfers, transactions: transactions,
+		client: c, dispatcher: c.transfers, order: c.submissionCount.Add(1), transactions: transactions,
 		items: make([]item, len(transactions)), offsets: []int{0}, wake: make(chan struct{}, 1),
 	}
 	for transactionIndex, transaction := range transactions {

@@ -32,6 +32,9 @@ type validator struct {
 	// assigned has deferred items and hedges. Each check of the validators replaces it.
 	assigned []*item
 
+	// bypassBytes is twice what its latest request with a refusal got accepted behind that refusal. So it stays 0 in an overload, and
+	// doubles while the validator refuses only certain transactions.
+	bypassBytes                 int
 	window, unacknowledgedBytes int
 	resumeTime                  time.Time
 	failureCount                int
