@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
@@ -51,6 +52,8 @@ type attempt struct {
 	isAcknowledged, isLate bool
 	// hasFailed reports an answer that paused the validator.
 	hasFailed bool
+	// wasBodyRead is false as long as no validator can have seen the items.
+	wasBodyRead atomic.Bool
 }
 
 func newAttempt(d *dispatcher, v *validator) *attempt {
@@ -116,7 +119,9 @@ func (a *attempt) start(now time.Time) {
 			Wait: submitWait, MinHeight: c.MinHeight(), OnAcknowledge: a.handleAcknowledgment, WithProofs: v.isFallback, IsRetry: a.isRetry,
 			RequiresAllValid: requiresAllValid, CertifiesRejections: c.config.CertifyRejections,
 		}
-		err := v.Submit(ctx, encoded, options, func(report Outcome) { a.handleReport(ctx, &report) })
+		body := newSubmitBody(encoded)
+		body.wasRead = &a.wasBodyRead
+		err := v.sendSubmitBody(ctx, body, options, func(report Outcome) { a.handleReport(ctx, &report) })
 		if err != nil && ctx.Err() != nil {
 			err = &interruptedError{context.Cause(ctx)}
 		}
@@ -295,7 +300,8 @@ func (a *attempt) finish(err error) {
 			a.applyReport(index, refusal, !v.isFallback, now)
 			continue
 		}
-		if isRefusal && (!v.isFallback || GetCode(err) == "") {
+		// Another firm's validator may keep a request and then declare it unprocessed, so no error of it is proof.
+		if isRefusal && (!v.isFallback || GetCode(err) == "" && !a.wasBodyRead.Load()) {
 			unresolved.submission.applyReport(unresolved, refusal) // never definite: it undoes recordAttempt
 		}
 		unresolved.submission.lastCause = err

@@ -48,6 +48,10 @@ type SubmitOptions struct {
 // error, the validator may have accepted those that have no outcome. The HTTP client may read transactions
 // after the return, so the caller must not modify them.
 func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options SubmitOptions, onOutcome func(Outcome)) error {
+	return e.sendSubmitBody(ctx, newSubmitBody(transactions), options, onOutcome)
+}
+
+func (e *Endpoint) sendSubmitBody(ctx context.Context, body *submitBody, options SubmitOptions, onOutcome func(Outcome)) error {
 	query := url.Values{}
 	setUint(query, "wait_ms", uint64(min(max(options.Wait.Milliseconds(), 0), MaxWaitMillis)))
 	setUint(query, "min_height", options.MinHeight)
@@ -60,7 +64,7 @@ func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte, options Su
 			header.Add("Prefer", token)
 		}
 	}
-	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, header, newSubmitBody(transactions))
+	response, err := e.send(ctx, http.MethodPost, "/v1/transactions", query, header, body)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && len(problem.Results) > 0 {
 		for _, outcome := range problem.Results {
 			onOutcome(outcome)

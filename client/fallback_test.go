@@ -1,11 +1,18 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
+	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // paymentTimeout is the time after which SEPA Instant rejects a payment.
@@ -90,4 +97,35 @@ func TestFallbackThatOverstatesItsHeightGetsNoTransfer(t *testing.T) {
 		expectAtMost(t, "latency", m.sendLoad(100, 20*time.Second), usualMaxLatency+10*time.Millisecond)
 		expectAtMost(t, "transfers at the fallback", m.validators[1].receivedCount, 0)
 	})
+}
+
+// redialingTransport is net/http after a GOAWAY that calls the request unprocessed: it returns only the error of its second connection.
+type redialingTransport struct{ *model }
+
+func (r redialingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method != http.MethodPost || request.URL.Host == "0" {
+		return r.model.RoundTrip(request)
+	}
+	_, _ = r.model.RoundTrip(request)
+	return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+}
+
+func TestFallbackThatReadARequestMayHaveAcceptedIt(t *testing.T) {
+	t.Parallel()
+	for _, isFallbackReachable := range []bool{false, true} {
+		runModelWithFallbacks(t, 1, 1, func(t *testing.T, m *model) {
+			m.validators[0].isUnreachable, m.validators[1].isUnreachable = true, !isFallbackReachable
+			ledger := require.Value(client.New(client.Config{
+				URLs: []string{"http://0"}, FallbackURLs: []string{"http://1"}, Verifier: m, Network: modelGenesis.Hash(),
+				HTTPClient: &http.Client{Transport: redialingTransport{m}},
+			}))
+			defer ledger.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			outcomes, err := ledger.Submit(ctx, []*protocol.Transaction{m.newTransaction()}, nil)
+			if errors.Is(err, client.ErrOutcomeUnknown) != isFallbackReachable {
+				t.Errorf("Submit returned %+v, %v with a reachable fallback %t", outcomes, err, isFallbackReachable)
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"io"
 	"net/http"
+	"sync/atomic"
 )
 
 const submitBodyPrefix, submitBodySuffix = `{"transactions":[`, `]}`
@@ -15,6 +16,8 @@ type submitBody struct {
 	// nextIndex is that of the next transaction to encode, and exceeds len(transactions) after the suffix.
 	nextIndex      int
 	buffer, unread []byte
+	// wasRead, unless nil, is set at the first read of this body or of a repetition.
+	wasRead *atomic.Bool
 }
 
 func newSubmitBody(transactions [][]byte) *submitBody {
@@ -24,7 +27,11 @@ func newSubmitBody(transactions [][]byte) *submitBody {
 // describeTo sets the fields that net/http derives only from its own kinds of body.
 func (b *submitBody) describeTo(request *http.Request) {
 	request.ContentLength = int64(countSubmitBodyBytes(b.transactions))
-	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(newSubmitBody(b.transactions)), nil }
+	request.GetBody = func() (io.ReadCloser, error) {
+		repeated := newSubmitBody(b.transactions)
+		repeated.wasRead = b.wasRead
+		return io.NopCloser(repeated), nil
+	}
 }
 
 func countSubmitBodyBytes(transactions [][]byte) int {
@@ -37,6 +44,9 @@ func countSubmitBodyBytes(transactions [][]byte) int {
 
 // Read implements io.Reader.
 func (b *submitBody) Read(output []byte) (count int, err error) {
+	if b.wasRead != nil {
+		b.wasRead.Store(true)
+	}
 	for {
 		copiedCount := copy(output[count:], b.unread)
 		if count, b.unread = count+copiedCount, b.unread[copiedCount:]; len(b.unread) > 0 {
