@@ -78,7 +78,7 @@ func (s *Segments) WriteChunk(offset uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, fileOffset); err == nil && len(data) > MaxChunkBytes/2 {
+	if err = store.WriteAt(file, data, fileOffset); err == nil && len(data) > MaxChunkBytes/2 {
 		// A short chunk ends a checkpoint, which all validators reach at once.
 		file.StartWriteback(fileOffset, int64(len(data)))
 	}

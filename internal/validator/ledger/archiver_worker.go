@@ -21,6 +21,8 @@ const (
 	minHistoryScrubInterval    = time.Minute
 	// The search for unused log segments takes at most one part in logReleaseShare of the time, while segments are stored.
 	logReleaseShare = 20
+	// Without an archive, the segments share the disk with the log, so it is also freed each time they have grown by one part in this.
+	localCopyShare = 64
 )
 
 // historyWorker is the one writer of history segments and of the floor.
@@ -31,8 +33,9 @@ type historyWorker struct {
 	logger *slog.Logger
 
 	locations, replays, repairs, checks, releases, uploads, handoffCopies, handoffFetches, scrubs historyTask
-	// releasedFloor is the floor at the last release of the log.
+	// releasedFloor is the floor at the last release of the log, and releasedBytes the archive's WrittenBytes then.
 	releasedFloor                            *floor
+	releasedBytes                            uint64
 	nextReleaseTime, scrubTime, locationTime time.Time
 	// skipped has the unchecked segments that have failed in the current pass, and failed those of any pass.
 	skipped, failed blocklog.HeightSet
@@ -205,7 +208,9 @@ func (w *historyWorker) saveVerifiedFloor(next floor) error {
 func (w *historyWorker) releaseLocalCopy(ctx context.Context) (hasWorked bool, _ error) {
 	current := w.floor.getFloor()
 	isBusy := w.getArchivableHeight() > current.height || len(current.unchecked) > 0
-	if current.height == 0 || current == w.releasedFloor || isBusy && time.Now().Before(w.nextReleaseTime) {
+	writtenBytes := w.Archive.GetStatistics().WrittenBytes
+	needsSpace := w.localBlocks == 0 && writtenBytes-w.releasedBytes > writtenBytes/localCopyShare
+	if current.height == 0 || current == w.releasedFloor || isBusy && !needsSpace && time.Now().Before(w.nextReleaseTime) {
 		return false, nil
 	}
 	if err := w.checkLocation(ctx); err != nil {
@@ -217,6 +222,7 @@ func (w *historyWorker) releaseLocalCopy(ctx context.Context) (hasWorked bool, _
 		return false, fmt.Errorf("find the unused log: %w", err)
 	}
 	w.releasedFloor, w.nextReleaseTime = w.floor.getFloor(), startTime.Add(logReleaseShare*time.Since(startTime))
+	w.releasedBytes = writtenBytes
 	return true, w.releaseFiles(address)
 }
 

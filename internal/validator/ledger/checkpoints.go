@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/changelog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/statesync"
@@ -23,8 +24,8 @@ func (l *Ledger) openCheckpoints(end statesync.LogEnd) (err error) {
 	return err
 }
 
-// checkCheckpointError returns err, and asks for a rebuild if that is damage of what the next checkpoint derives from.
-func (l *Ledger) checkCheckpointError(err error) error {
+// checkDerivedData returns err, and asks for a rebuild if that is damage. It follows reads of the index and the change log, never of the log.
+func (l *Ledger) checkDerivedData(err error) error {
 	if errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrIndexDamaged) {
 		return l.reportIndexDamage(err)
 	}
@@ -33,7 +34,7 @@ func (l *Ledger) checkCheckpointError(err error) error {
 
 func (l *Ledger) startCompactor(isDelayed bool) error {
 	if err := l.checkpoints.PrepareStates(); err != nil {
-		return l.checkCheckpointError(fmt.Errorf("continue the change log: %w", err))
+		return l.checkDerivedData(fmt.Errorf("continue the change log: %w", err))
 	}
 	getMaxDelay := func() time.Duration {
 		if !isDelayed {
@@ -45,7 +46,7 @@ func (l *Ledger) startCompactor(isDelayed bool) error {
 	}
 	l.backgroundTasks.Go(func() {
 		if err := l.checkpoints.RunCompactor(l.background, getMaxDelay); l.background.Err() == nil {
-			_ = l.fail(l.checkCheckpointError(err))
+			_ = l.fail(l.checkDerivedData(err))
 		}
 	})
 	return nil
@@ -58,7 +59,7 @@ func (l *Ledger) waitForStates(logger *slog.Logger) error {
 		ctx, cancel := context.WithTimeout(l.background, rebuildLogInterval)
 		err := l.checkpoints.WaitForStates(ctx)
 		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
-			return l.checkCheckpointError(err)
+			return l.checkDerivedData(err)
 		}
 		logger.Info("checkpoint compaction in progress", "height", l.checkpoints.GetStateHeight(), "stored_height", l.storedHeight)
 	}
@@ -69,4 +70,16 @@ func (l *Ledger) appendChanges(head *execution.Head, parent *registry.Registry, 
 	if err := l.checkpoints.AppendBlock(head, parent, executed); err != nil {
 		_ = l.fail(fmt.Errorf("write the changes of block %d: %w", executed.Height, err))
 	}
+}
+
+// RepairCheckpoints is statesync.Store.RepairDamage. It drops an old part of the change log that the sources do not deliver.
+func (l *Ledger) RepairCheckpoints(ctx context.Context, getSource func(statesync.Stream) changelog.Source) error {
+	err := l.checkpoints.RepairDamage(ctx, getSource)
+	if _, isUnavailable := errors.AsType[*changelog.SourceError](err); !isUnavailable || ctx.Err() != nil || !l.Head().Header.Version.Rules().CommitsState {
+		return err
+	}
+	if err := l.checkpoints.ReleaseDamagedChanges(); err != nil {
+		return l.fail(fmt.Errorf("remove the damaged start of the change log: %w", err))
+	}
+	return l.checkpoints.RepairDamage(ctx, getSource)
 }

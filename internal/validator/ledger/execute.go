@@ -18,7 +18,7 @@ func (l *Ledger) Execute(parent *execution.Execution, timestamp protocol.Time, p
 	executed, _, err := readExactly(l.headTracker, func(view *index.View, head *execution.Head) (*execution.Execution, error) {
 		return l.executor.Execute(l.newState(view, head), parent, timestamp, period, batches)
 	})
-	return executed, err
+	return executed, l.checkDerivedData(err)
 }
 
 func (l *Ledger) prepareBatch(batch *protocol.Batch) *execution.Batch {

@@ -41,5 +41,5 @@ func (s *headState) GetHistory() (protocol.HistoryFrontier, error) {
 
 func (s *headState) GetCheckpointHash(height uint64, parent *registry.Registry) (protocol.Hash, error) {
 	hash, err := s.ledger.checkpoints.GetCheckpointHash(s.ledger.background, height, parent.Schedule)
-	return hash, s.ledger.checkCheckpointError(err)
+	return hash, s.ledger.checkDerivedData(err)
 }

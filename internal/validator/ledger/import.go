@@ -103,7 +103,7 @@ func (l *Ledger) importCheckpoints(options Options, scanStart store.Address, pro
 	}
 	// A restart point updates l.checkpoints, and its PrepareStates is not safe for concurrent use.
 	m.indexWriter.waitForWrite()
-	return l.checkCheckpointError(err)
+	return l.checkDerivedData(err)
 }
 
 // mergeBalances finishes the merges that a state has made due, which Close would abandon. Until then each lookup reads most of its runs.

@@ -135,9 +135,10 @@ func OpenWithOptions(fileSystem vfs.FS, path string, genesis *protocol.Genesis, 
 func openWithLimits(fileSystem vfs.FS, path string, genesis *protocol.Genesis, limits limits, options Options) (*Ledger, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	l, err := attemptOpen(fileSystem, path, genesis, limits, options, false)
-	// A stored block was certified, so an execution that differs from it shows a wrong index. The first rebuild can find
-	// that the stored state is damaged too.
-	for rebuildCount := 0; rebuildCount < 2 && (errors.Is(err, ErrIndexDamaged) || errors.Is(err, execution.ErrInvalidBlock)); rebuildCount++ {
+	// A stored block was certified, so an execution that differs from it shows a wrong index. A rebuild can find further
+	// damage, so only a cause that two rebuilds have not removed is fatal.
+	for rebuildCounts := make(map[string]int); (errors.Is(err, ErrIndexDamaged) || errors.Is(err, execution.ErrInvalidBlock)) && rebuildCounts[err.Error()] < 2; {
+		rebuildCounts[err.Error()]++
 		options.Logger.Warn("index is damaged", "error", err)
 		l, err = attemptOpen(fileSystem, path, genesis, limits, options, true)
 	}

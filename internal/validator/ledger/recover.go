@@ -237,7 +237,7 @@ func (l *Ledger) loadBlock(height uint64, address store.Address) (*blocklog.Reco
 func (l *Ledger) replayBlock(record *blocklog.Record, address store.Address, batches []*execution.Batch) error {
 	execution, err := l.executor.Execute(l.getState(), nil, record.Header.Timestamp, record.Header.Period, batches)
 	if err != nil {
-		return err
+		return l.checkDerivedData(err)
 	}
 	if err := l.checkChild(&record.Block, execution); err != nil {
 		return err

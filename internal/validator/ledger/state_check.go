@@ -122,15 +122,13 @@ func (c *stateChecker) checkStoredCounter(certified statetable.Row) error {
 	return err
 }
 
-// runBalanceScrub compares every stored balance and row of the state table with a certified state, so it also covers those that no
-// block uses.
-func (c *stateChecker) runBalanceScrub() {
+// runStateScrub repeats check, which compares all stored balances or rows of the state table from next on with a certified state. So it
+// also covers those that no block uses.
+func runStateScrub[Key any](l *lifecycle, check func(next *Key, pause time.Duration) error, pagePause time.Duration) {
 	// Validators that start together would otherwise read their change logs in the same round.
-	for pause := balanceScrubPause + rand.N(maxBalanceScrubJitter); c.lifecycle.sleep(pause); pause = scrubInterval {
+	for pause := balanceScrubPause + rand.N(maxBalanceScrubJitter); l.sleep(pause); pause = scrubInterval {
 		// After an error, which is that of a state that was replaced, it continues in the next one.
-		for next := protocol.AccountID(0); c.checkStoredBalances(&next, balancePagePause) != nil && c.lifecycle.sleep(balanceScrubPause); {
-		}
-		for next := (statetable.Key{}); c.checkStateTable(&next, stateTableScrubPause) != nil && c.lifecycle.sleep(balanceScrubPause); {
+		for next := new(Key); check(next, pagePause) != nil && l.sleep(balanceScrubPause); {
 		}
 	}
 }

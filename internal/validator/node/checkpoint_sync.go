@@ -167,16 +167,15 @@ func (n *replica) serveUnavailable(ctx context.Context, download *checkpointDown
 
 // runCheckpointRepairs replaces the damaged chunks of the stored checkpoints with peers' copies, until ctx ends.
 func (n *replica) runCheckpointRepairs(ctx context.Context) error {
-	checkpoints := n.ledger.Checkpoints()
 	for sleep(ctx, repairRetryInterval) {
-		if checkpoints.CountDamagedStreams() == 0 {
+		if n.ledger.Checkpoints().CountDamagedStreams() == 0 {
 			continue
 		}
-		err := checkpoints.RepairDamage(ctx, func(stream statesync.Stream) changelog.Source {
+		err := n.ledger.RepairCheckpoints(ctx, func(stream statesync.Stream) changelog.Source {
 			return &catchup.StreamSource{Downloader: n.downloader, Stream: stream, Priority: catchup.PriorityBackground, Version: n.ledger.Head().Header.Version}
 		})
 		if err == nil {
-			n.logger.Warn("damaged checkpoint replaced with a peer's copy")
+			n.logger.Warn("damaged checkpoint replaced with a peer's copy, or no longer needed")
 		} else if ctx.Err() == nil {
 			n.logger.Error("damaged checkpoint not replaced yet; if no peer has it, stop the validator and remove changes/ to rebuild it from the log", "error", err)
 		}

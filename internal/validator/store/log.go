@@ -112,7 +112,7 @@ func (l *Log) encodeRecord(buffer []byte, address Address, label Label, payload 
 // writeBuffer writes the records of l.buffer, which start at address. It needs l.mutex. If startsWriteback is set, they end the log.
 func (l *Log) writeBuffer(address Address, startsWriteback bool) error {
 	return l.segments.writeSegment(address.getSegment(), func(file vfs.File) error {
-		if _, err := file.WriteAt(l.buffer, address.getOffset()); err != nil {
+		if err := WriteAt(file, l.buffer, address.getOffset()); err != nil {
 			return fmt.Errorf("write record at %s: %w", address, err)
 		}
 		if chunkEnd := (address.getOffset() + int64(len(l.buffer))) &^ (writebackChunkBytes - 1); startsWriteback && chunkEnd > l.writebackOffset {

@@ -31,7 +31,7 @@ func (t *Table) Write(first uint64, rows []byte) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	if _, err := t.File.WriteAt(rows, t.Offset+int64(first)*int64(t.RowBytes)); err != nil {
+	if err := WriteAt(t.File, rows, t.Offset+int64(first)*int64(t.RowBytes)); err != nil {
 		return fmt.Errorf("write %s: %w", t.Name, err)
 	}
 	return nil

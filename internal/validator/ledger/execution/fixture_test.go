@@ -66,7 +66,11 @@ func (s *memoryState) ReadEntries(batch *execution.Batch) ([]execution.EntryStat
 	entries := make([]execution.EntryState, len(batch.Entries))
 	for index := range entries {
 		entries[index].IsDuplicate = s.keys[batch.Entries[index].GetKey()]
-		entries[index].Pending = require.Value(batch.Entries[index].FindEndedTransfer(s))
+		pending, err := batch.Entries[index].FindEndedTransfer(s)
+		if err != nil {
+			return nil, nil, err
+		}
+		entries[index].Pending = pending
 		if transfer := batch.Entries[index].GetTransfer(); transfer != nil {
 			entries[index].Balances = [2]execution.StoredBalance{s.balances[transfer.Debit], s.balances[transfer.Credit]}
 		}

@@ -140,7 +140,18 @@ func decodePending(row statetable.Row) (*PendingTransfer, error) {
 	if row.Key.Kind == stateQueuedPayment {
 		pending.Queue = new(QueueLink)
 	}
-	return pending, decodeStateRow(row, pending)
+	if err := decodeStateRow(row, pending); err != nil {
+		return nil, err
+	}
+	if pending.getKey() != row.Key || pending.Queue != nil && int(pending.Queue.Priority) >= priorityCount {
+		return nil, newWrongRowError(row.Key)
+	}
+	return pending, nil
+}
+
+// newWrongRowError reports a row with a valid checksum that no execution writes, as faulty memory can leave it.
+func newWrongRowError(key statetable.Key) error {
+	return fmt.Errorf("%w: row %s of the state table contradicts its key or another row", store.ErrDamaged, key)
 }
 
 // findPending returns nil unless table has a pending transfer with key.

@@ -253,6 +253,10 @@ func (e *examination) loadCandidates() {
 		}
 		for index, payer := range turn {
 			changed, _ := e.pending.FindValue(keys[index].Hash(), keys[index])
+			if changed.Debit != payer.id || !changed.isOpen {
+				e.recordError(newWrongRowError(keys[index]))
+				return
+			}
 			e.addCandidate(payer, changed.PendingTransfer)
 		}
 	}

@@ -145,6 +145,10 @@ func (s *queueStore) loadPayments(keys []statetable.Key) {
 func (s *queueStore) relinkPayment(account protocol.AccountID, id protocol.TransferID) *QueueLink {
 	key := getQueuedKey(account, id)
 	changed := s.pending.FindAddress(key.Hash(), key)
+	if changed == nil {
+		s.recordError(newWrongRowError(key))
+		return new(QueueLink)
+	}
 	changed.isRelinked = true
 	return changed.Queue
 }

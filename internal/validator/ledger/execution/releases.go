@@ -149,7 +149,9 @@ func (x *blockRun) hasCurrentSigner(payment *PendingTransfer) bool {
 func (r *releaseRun) addReleases(transfers []*PendingTransfer) error {
 	accounts := make([]protocol.AccountID, len(transfers))
 	for index, pending := range transfers {
-		accounts[index] = pending.Debit
+		if accounts[index] = pending.Debit; int(pending.Debit.Firm()) >= len(r.firms) || int(pending.Credit.Firm()) >= len(r.firms) {
+			return newWrongRowError(pending.getKey())
+		}
 	}
 	storedAmounts, err := r.parentTable.ReadAccountAmounts(ReservedAmount, accounts, nil)
 	if err != nil {

@@ -90,8 +90,8 @@ type Index struct {
 	flushedHeight, flushingHeight atomic.Uint64
 	// previousFlushedHeight is that before the latest Flush. New views keep the blocks above it in memory.
 	previousFlushedHeight atomic.Uint64
-	// releasedCursor is the end of the postings that no reader needs.
-	releasedCursor                         atomic.Uint64
+	// releasedCursor is the end of the postings that no reader needs, and releasedBatchRows that of the batch rows.
+	releasedCursor, releasedBatchRows      atomic.Uint64
 	idMerges, sortedRunMerges, stateMerges chan struct{}
 }
 
@@ -229,14 +229,14 @@ func (x *Index) WriteBlockRow(height uint64, row *BlockRow) error {
 // SyncBlockRows makes every completed WriteBlockRow durable.
 func (x *Index) SyncBlockRows() error { return x.blocks.File.Sync() }
 
-// ReadBatchAddresses returns the batch rows from firstRow to before endRow.
+// ReadBatchAddresses returns the batch rows from firstRow to before endRow. It returns ErrReleased for rows below the floor.
 func (x *Index) ReadBatchAddresses(firstRow, endRow uint64) ([]store.Address, error) {
 	rows, err := readRows[batchRow](&x.batches, firstRow, endRow)
 	addresses := make([]store.Address, len(rows))
 	for index, row := range rows {
 		addresses[index] = store.Address(row)
 	}
-	return addresses, x.checkError(err)
+	return addresses, x.checkReleasableRead(firstRow, &x.releasedBatchRows, err)
 }
 
 func (x *Index) writeBatchRows(firstRow uint64, addresses []store.Address) error {

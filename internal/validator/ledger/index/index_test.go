@@ -93,7 +93,11 @@ func TestReleaseKeepsKeysBalancesAndLaterHistory(t *testing.T) {
 		_, listErr := f.view.ListCursors(listAccounts()[0], start, end, 1)
 		_, lastErr := f.view.FindLastCursors(listAccounts(), start, end)
 		visitErr := f.index.VisitFirmRows(0, start, end-1, func(Cursor, *execution.EntryRow) bool { return true })
-		for method, err := range map[string]error{"ReadEntryRows": rowsErr, "ListCursors": listErr, "FindLastCursors": lastErr, "VisitFirmRows": visitErr} {
+		errs := map[string]error{"ReadEntryRows": rowsErr, "ListCursors": listErr, "FindLastCursors": lastErr, "VisitFirmRows": visitErr}
+		if endRow := f.model.blocks[f.floorHeight-1].FirstBatchRow; endRow > 0 {
+			_, errs["ReadBatchAddresses"] = f.index.ReadBatchAddresses(endRow-1, endRow)
+		}
+		for method, err := range errs {
 			if !errors.Is(err, ErrReleased) {
 				t.Errorf("%s below the floor gives %v, expected ErrReleased", method, err)
 			}

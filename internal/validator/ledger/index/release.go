@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
 )
@@ -13,14 +14,20 @@ var ErrReleased = errors.New("history is no longer in the index")
 // before that block's.
 func (x *Index) ReleaseHistory(last *BlockRow) {
 	x.releasedCursor.Store(uint64(NewCursor(last.EndRow, execution.SideDebit)))
+	x.releasedBatchRows.Store(last.FirstBatchRow)
 	x.entries.DiscardRows(last.EndRow)
 	x.batches.DiscardRows(last.FirstBatchRow)
 	x.requestMerges()
 }
 
-// checkHistoryRead follows a read from start on, whose error is err.
+// checkHistoryRead follows a read of entry rows or postings from start on, whose error is err.
 func (x *Index) checkHistoryRead(start Cursor, err error) error {
-	if uint64(start) < x.releasedCursor.Load() {
+	return x.checkReleasableRead(uint64(start), &x.releasedCursor, err)
+}
+
+// checkReleasableRead follows each read of data that ReleaseHistory frees up to releasedEnd. Freed rows fail their checksum, and are no damage.
+func (x *Index) checkReleasableRead(start uint64, releasedEnd *atomic.Uint64, err error) error {
+	if start < releasedEnd.Load() {
 		return ErrReleased
 	}
 	return x.checkError(err)

@@ -72,3 +72,16 @@ func (s *Store) RepairDamage(ctx context.Context, getSource func(Stream) changel
 	}
 	return err
 }
+
+// ReleaseDamagedChanges removes the change log before the oldest state, if that part has a damaged chunk. It is for a chunk that no peer
+// has delivered: those with an archive have removed theirs. The head has Rules.CommitsState, so no checkpoint derives from the chunk.
+func (s *Store) ReleaseDamagedChanges() error {
+	s.mutex.Lock()
+	chunks, isDamaged := s.damage[Stream{Kind: StreamChanges}]
+	s.mutex.Unlock()
+	return s.updateCatalog(func(c *catalog) {
+		if oldest := c.States[0].Changes; isDamaged && max(chunks.first, c.FirstChanges.ChunkCount) < oldest.ChunkCount {
+			c.FirstChanges = oldest
+		}
+	})
+}
