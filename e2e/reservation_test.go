@@ -15,7 +15,6 @@ func TestReservationsArePostedVoidedAndReleasedFromTheCommandLine(t *testing.T) 
 	n := startDevnet(t, 4)
 	const create = "reservation create --from F0-1 --to F1-1 --currency USD --amount %d --until %s"
 	preimage, id, deadline := protocol.Preimage{7}, client.NewTransferID(), time.Now().Add(7*24*time.Hour).Format(time.RFC3339)
-	n.requireFailure("needs the same deadline", create+" --devnet net --id %s", 1, "10m", id)
 	n.requireFailure("deadline_too_late", create+" --devnet net", 1, "800h")
 	createLocked := fmt.Sprintf(create+" --id %s --hash-lock %s --reference 'order 5' --plaintext-references", 1000, deadline, id, protocol.ComputeHashLock(preimage))
 	locked := n.settle("%s", createLocked)

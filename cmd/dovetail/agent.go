@@ -45,7 +45,7 @@ func newAgentTransferCommand(name, summary string, buildTransfer agentTransferBu
 			}
 			transfer := buildTransfer(payment.ID, account, payment.Currency, payment.Amount, payment.Reference)
 			if err := transfer.Validate(); err != nil {
-				return err
+				return cli.MarkNoEffect(err)
 			}
 			return options.runSend(command, firm, &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
 				return ledger.Send(ctx, transfer)

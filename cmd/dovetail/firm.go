@@ -38,6 +38,7 @@ type operationFlags struct {
 	connection cli.Connection
 	firm       uint16
 	id         protocol.TransferID
+	state      sendState
 }
 
 // addFlags requires that command has its RunE.
@@ -49,28 +50,18 @@ func (f *operationFlags) addFlags(command *cobra.Command) {
 	f.id = client.NewTransferID()
 	addTextFlag(command, "id", &f.id, "operation `UUID`; the same ID returns the first result (default: random)")
 	cli.RequireFlags(command, "firm")
-	f.wrapQueryErrors(command)
-}
-
-// wrapQueryErrors makes command exit with the status of an unknown outcome if a read fails and an earlier run with --id may have sent
-// the operation.
-func (f *operationFlags) wrapQueryErrors(command *cobra.Command) {
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		f.state = sendState{mayHaveEffect: command.Flags().Changed("id"), advice: fmt.Sprintf("run the command again with --id %s to get the result", f.id)}
 		err := run(command, arguments)
-		if _, isQueryError := errors.AsType[queryError](err); isQueryError && command.Flags().Changed("id") {
-			return f.newUnknownOutcomeError(err)
+		if failure, hasOutcome := errors.AsType[*client.OutcomeError](err); hasOutcome && !failure.Outcome.HasPosition() && f.state.isFinal(&failure.Outcome) {
+			return err // a refused operation has status 1
 		}
-		return err
+		if client.GetCode(err) == client.CodeUnauthenticated {
+			f.state.advice += ", and with a current --access-key if the operation revokes this one"
+		}
+		return f.state.classifyError(err)
 	}
-}
-
-func (f *operationFlags) newUnknownOutcomeError(err error) error {
-	advice := ""
-	if client.GetCode(err) == client.CodeUnauthenticated {
-		advice = ", and with a current --access-key if the operation revokes this one"
-	}
-	return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; run the command again with --id %s to get the result%s", err, f.id, advice)}
 }
 
 func addTextFlag(command *cobra.Command, name string, value encoding.TextUnmarshaler, usage string) {
@@ -96,13 +87,10 @@ func (f *operationFlags) sendNumberedOperation(command *cobra.Command, index uin
 	defer ledger.Close()
 	ctx, cancel := f.connection.NewContext(command)
 	defer cancel()
-	outcome, err := ledger.SendOperation(ctx, protocol.Operation{ID: id, Kind: kind, Payload: payload})
-	// An earlier run with --id may have sent the operation with a later expiry, or to a validator that accepted it.
-	mayBeSent := command.Flags().Changed("id") && !outcome.HasPosition() &&
-		(outcome.Status == client.StatusExpired || mayHideEarlierSubmission(&outcome) || ctx.Err() != nil)
-	if errors.Is(err, client.ErrOutcomeUnknown) || mayBeSent {
-		return f.newUnknownOutcomeError(err)
+	if index == 0 {
+		printSendingID(command, "an operation", id)
 	}
+	outcome, err := ledger.SendOperation(ctx, protocol.Operation{ID: id, Kind: kind, Payload: payload})
 	if !outcome.HasPosition() {
 		return err
 	}
@@ -114,9 +102,10 @@ func (f *operationFlags) sendActions(command *cobra.Command, actions ...protocol
 }
 
 func (f *operationFlags) printOutcome(command *cobra.Command, outcome *client.Outcome) error {
+	f.state.mayHaveEffect = true
 	err := cli.Printf(command, outcome, "Operation %s: %s at height %d, index %d", outcome.ID, outcome.Result, outcome.Position.Height, outcome.Position.Index)
 	if err != nil {
-		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("write the outcome: %w; run the command again with --id %s to get it", err, f.id)}
+		return fmt.Errorf("write the outcome: %w", err)
 	}
 	return nil
 }
@@ -127,13 +116,13 @@ func (f *operationFlags) printEarlierOutcome(command *cobra.Command) error {
 		return ledger.GetTransfer(ctx, protocol.TransferKey{Firm: protocol.FirmID(f.firm), ID: f.id})
 	})
 	if client.GetCode(err) == client.CodeNotFound {
-		return fmt.Errorf("the change is in the registry already, but not by operation %s", f.id)
+		return cli.MarkNoEffect(fmt.Errorf("the change is in the registry already, but not by operation %s", f.id))
 	}
 	if err != nil {
 		return fmt.Errorf("the change is in the registry already; read operation %s: %w", f.id, err)
 	}
 	if record.Status != client.StatusSettled || record.Transfer != nil {
-		return fmt.Errorf("the change is in the registry already, but %s is not a settled operation", f.id)
+		return cli.MarkNoEffect(fmt.Errorf("the change is in the registry already, but %s is not a settled operation", f.id))
 	}
 	return f.printOutcome(command, &client.Outcome{Firm: record.Firm, ID: record.ID, Status: record.Status, Result: record.Result, Position: record.Position})
 }
@@ -221,7 +210,7 @@ func newSetAddressCommand() *cobra.Command {
 		Short:   "Change the address at which peers reach a validator",
 		Example: "  dovetail firm set-address --devnet devnet --firm 1 --validator 1 --address 127.0.0.1:7411",
 	}, func(*operationFlags) ([]protocol.Action, error) {
-		return []protocol.Action{action}, protocol.CheckAddress(action.Address)
+		return []protocol.Action{action}, cli.MarkNoEffect(protocol.CheckAddress(action.Address))
 	})
 	addValidatorFlag(command, &action.Validator)
 	command.Flags().StringVar(&action.Address, "address", "", "UDP `host:port`")

@@ -64,7 +64,7 @@ func newOpenAccountsCommand() *cobra.Command {
 	}, func(flags *operationFlags) ([]protocol.Action, error) {
 		first, err := accounts.getFirstAccount(flags.firm)
 		action := protocol.Action{Type: protocol.ActionOpenAccounts, Account: first, Count: accounts.count, Currency: currency}
-		return []protocol.Action{action}, cmp.Or(err, currencies.checkCurrency(currency))
+		return []protocol.Action{action}, cli.MarkNoEffect(cmp.Or(err, currencies.checkCurrency(currency)))
 	})
 	accounts.addFlags(command)
 	currencies.addFlags(command)
@@ -87,7 +87,7 @@ run the same command again: closing a closed account changes nothing.`, maxClose
 		RunE: func(command *cobra.Command, _ []string) error {
 			first, err := accounts.getFirstAccount(flags.firm)
 			if err != nil {
-				return err
+				return cli.MarkNoEffect(err)
 			}
 			rules, err := queryRules(command, &flags.connection)
 			if err != nil {

@@ -77,7 +77,7 @@ func (c *keyChange) buildAddition(command *cobra.Command, flags *operationFlags)
 		}
 	}
 	if !signature.Verify(c.added.public, digest, action.KeyProof) {
-		return action, fmt.Errorf("--proof is missing or invalid; expected the new key's Ed25519 signature on the 32 bytes %s, in hexadecimal", digest)
+		return action, cli.MarkNoEffect(fmt.Errorf("--proof is missing or invalid; expected the new key's Ed25519 signature on the 32 bytes %s, in hexadecimal", digest))
 	}
 	return action, nil
 }

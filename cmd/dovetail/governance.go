@@ -254,7 +254,7 @@ func (f *operationFlags) sendGovernance(command *cobra.Command, payload *protoco
 	case outcome != nil:
 		return f.printOutcome(command, outcome)
 	case mayBePending:
-		return f.newUnknownOutcomeError(fmt.Errorf("an earlier run may have applied the proposal: %w", sendErr))
+		return fmt.Errorf("%w: an earlier run may have applied the proposal: %s", client.ErrOutcomeUnknown, sendErr.Error())
 	}
 	return sendErr
 }
@@ -282,8 +282,8 @@ validators, stake and the beacon key apply from the second next epoch; 'dovetail
 				return flags.printOutcome(command, outcome)
 			}
 			tally, err := checkProposal(command, &flags.connection, file, arguments[1:])
-			if _, isQueryError := errors.AsType[queryError](err); err != nil && mayBePending && !isQueryError {
-				return flags.newUnknownOutcomeError(fmt.Errorf("this run sent nothing, but an earlier one may have: %w", err))
+			if _, isQueryError := errors.AsType[queryError](err); err != nil && !mayBePending && !isQueryError {
+				return cli.MarkNoEffect(err)
 			} else if err != nil {
 				return err
 			}

@@ -196,7 +196,9 @@ that no leg settled; 5 if the outcome is unknown or could not be written, in whi
 		Example: "  dovetail group send deal.json deal.approval-1 --devnet devnet --firm 0 --digest DIGEST",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.sendGroup(command, arguments[0], arguments[1:])
+			state := sendState{mayHaveEffect: true, hasFixedExpiry: true,
+				advice: "the group may have settled or may still, also through an earlier run or another firm, so repeat the command"}
+			return state.classifyError(flags.sendGroup(command, state, arguments[0], arguments[1:]))
 		},
 	}
 	flags.connection.AddFlags(command)
@@ -204,14 +206,17 @@ that no leg settled; 5 if the outcome is unknown or could not be written, in whi
 	return command
 }
 
-func (f *groupSigningFlags) sendGroup(command *cobra.Command, path string, approvalPaths []string) error {
+func (f *groupSigningFlags) sendGroup(command *cobra.Command, state sendState, path string, approvalPaths []string) error {
 	file, err := f.readGroup(path)
 	if err != nil {
-		return err
+		return cli.MarkNoEffect(err)
 	}
 	approvals, err := file.ReadApprovals(approvalPaths)
+	if err == nil {
+		_, err = file.Group.BuildTransaction(file.Network, f.firm, approvals)
+	}
 	if err != nil {
-		return err
+		return cli.MarkNoEffect(err)
 	}
 	config, err := f.connection.BuildSigningConfig(f.firm, protocol.RolePayment)
 	if err != nil {
@@ -227,24 +232,18 @@ func (f *groupSigningFlags) sendGroup(command *cobra.Command, path string, appro
 	ctx, cancel := f.connection.NewContext(command)
 	defer cancel()
 	outcomes, err := ledger.SendGroup(ctx, &file.Group, approvals...)
-	if outcomes == nil {
+	if failure, hasOutcome := errors.AsType[*client.OutcomeError](err); err != nil && (!hasOutcome || !state.isFinal(&failure.Outcome)) {
 		return err
-	}
-	if errors.Is(err, client.ErrOutcomeUnknown) || mayHideEarlierSubmission(&outcomes[0]) {
-		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; the group may have settled or may still, also through an earlier run or another firm, so repeat the command", err)}
 	}
 	printErr := cli.Print(command, client.SubmitResponse{Results: outcomes}, func(output io.Writer) {
 		for index := range outcomes {
 			fmt.Fprintf(output, "leg %d: %s\n", index, describeOutcome(&outcomes[index]))
 		}
 	})
-	switch {
-	case err != nil:
-		return &cli.ExitError{Status: exitTransferNotSettled, Err: err}
-	case printErr != nil:
-		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("the group settled, but writing its outcome failed: %w; to get it, repeat the command", printErr)}
+	if err == nil && printErr != nil {
+		return fmt.Errorf("the group settled, but writing its outcome failed: %w", printErr)
 	}
-	return nil
+	return err
 }
 
 // printGroup quotes the references, which another firm chose.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -23,20 +24,16 @@ const pendingExitStatuses = `An ID takes effect at most once, so repeating the c
 Exit status: 0 if it took effect; 1 if nothing was sent; 4 if it was rejected or refused; 5 if the outcome is
 unknown, in which case run the command again with the same --id.`
 
-// parseDeadline accepts an RFC 3339 time, or a duration from now unless isRepeatable.
-func parseDeadline(text string, isRepeatable bool) (protocol.Time, error) {
+// parseDeadline accepts an RFC 3339 time, or a duration from now.
+func parseDeadline(text string) (_ protocol.Time, isRelative bool, _ error) {
 	if deadline, err := time.Parse(time.RFC3339, text); err == nil {
-		return protocol.Time(deadline.UnixMilli()), nil
+		return protocol.Time(deadline.UnixMilli()), false, nil
 	}
 	duration, err := time.ParseDuration(text)
-	switch {
-	case err != nil || duration <= 0:
-		return 0, fmt.Errorf("--until is %q, expected a time such as 2027-01-31T17:00:00Z or a positive duration such as 10m", text)
-	case isRepeatable:
-		return 0, fmt.Errorf("--until is the duration %s, but a repetition with --id needs the same deadline; give a time such as %s",
-			text, time.Now().Add(duration).UTC().Format(time.RFC3339))
+	if err != nil || duration <= 0 {
+		return 0, false, fmt.Errorf("--until is %q, expected a time such as 2027-01-31T17:00:00Z or a positive duration such as 10m", text)
 	}
-	return protocol.Time(time.Now().Add(duration).UnixMilli()), nil
+	return protocol.Time(time.Now().Add(duration).UnixMilli()), true, nil
 }
 
 // addCreationFlags makes command send the result of buildTransfer for the payment and the deadline of its flags.
@@ -44,10 +41,11 @@ func addCreationFlags(command *cobra.Command, buildTransfer func(protocol.Transf
 	var options sendOptions
 	var until string
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		deadline, err := parseDeadline(until, command.Flags().Changed("id"))
+		deadline, isRelative, err := parseDeadline(until)
 		if err != nil {
-			return err
+			return cli.MarkNoEffect(err)
 		}
+		options.hasRelativeDeadline = isRelative
 		payment, err := options.parseTransfer(command)
 		if err != nil {
 			return err
@@ -57,7 +55,7 @@ func addCreationFlags(command *cobra.Command, buildTransfer func(protocol.Transf
 	options.addSingleTransferFlags(command)
 	options.addEncryptionFlags(command)
 	options.addAccountFlags(command)
-	command.Flags().StringVar(&until, "until", "", "deadline, as an RFC 3339 `time`, or without --id as a duration such as 10m")
+	command.Flags().StringVar(&until, "until", "", "deadline, as an RFC 3339 `time`, or as a duration such as 10m from the first run with --id")
 	cli.RequireFlags(command, "from", "to", "currency", "until")
 }
 
@@ -68,7 +66,7 @@ func newEndingCommand(options *sendOptions, readPending func(*client.Client, con
 	var key protocol.TransferKey
 	command := &cobra.Command{Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
 		if err := key.ID.UnmarshalText([]byte(arguments[0])); err != nil {
-			return err
+			return cli.MarkNoEffect(err)
 		}
 		id, err := options.parseID(command)
 		if err != nil {
@@ -76,7 +74,7 @@ func newEndingCommand(options *sendOptions, readPending func(*client.Client, con
 		}
 		pending, err := queryLedger(command, &options.connection, func(ledger *client.Client, ctx context.Context) (*protocol.Transfer, error) {
 			pending, err := readPending(ledger, ctx, key)
-			return pending, options.wrapOriginalError(err)
+			return pending, explainMissingOriginal(err)
 		})
 		if err != nil {
 			return fmt.Errorf("read transfer %s: %w", key.ID, err)
@@ -102,28 +100,40 @@ func newWaitCommand(parentName, noun string) *cobra.Command {
 		Short: "Wait for the entry that ends a " + noun + ", and show it",
 		Long: `Wait for the entry that ends a ` + noun + `, and show it.
 
-Exit status: 0 if it settled; 4 if it was voided or cancelled, or timed out; 5 if no ending was seen within --timeout.`,
+Exit status: 0 if it settled; 4 if it was rejected, voided or cancelled, or timed out; 5 if no ending was seen.`,
 		Example: "  dovetail " + parentName + " wait --devnet devnet --firm 0 " + examplePendingID,
 		Args:    cobra.ExactArgs(1),
-		RunE: runWithClient(&connection, func(ctx context.Context, command *cobra.Command, ledger *client.Client, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := key.ID.UnmarshalText([]byte(arguments[0])); err != nil {
 				return err
 			}
-			ending, err := ledger.WaitForEnding(ctx, key)
-			if err != nil && ctx.Err() != nil {
-				return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("the %s may still be open: %w", noun, err)}
-			} else if err != nil {
-				return err
+			state := sendState{mayHaveEffect: true, advice: "the " + noun + " may still be open or may have settled, so repeat the command"}
+			ending, err := queryLedger(command, &connection, func(ledger *client.Client, ctx context.Context) (*client.TransferRecord, error) {
+				return waitForFinalRecord(ctx, ledger, key)
+			})
+			if err != nil {
+				return state.classifyError(err)
 			}
-			if err := cli.Print(command, ending, func(output io.Writer) { writeTransferRecord(output, ending) }); err != nil || ending.Status == client.StatusSettled {
-				return err
+			if err := cli.Print(command, ending, func(output io.Writer) { writeTransferRecord(output, ending) }); ending.Status == client.StatusSettled {
+				return state.classifyError(err)
 			}
 			return &cli.ExitError{Status: exitTransferNotSettled, Err: fmt.Errorf("the %s ended as %s", noun, ending.Status)}
-		}),
+		},
 	}
 	connection.AddFlags(command)
 	addFirmFlag(command, &key.Firm, "`ID` of the paying firm")
 	return command
+}
+
+// waitForFinalRecord returns the ending of the transfer with key, or its own record if it settled at once or was rejected.
+func waitForFinalRecord(ctx context.Context, ledger *client.Client, key protocol.TransferKey) (*client.TransferRecord, error) {
+	ending, err := ledger.WaitForEnding(ctx, key)
+	if errors.Is(err, client.ErrNoEnding) {
+		if record, readErr := ledger.GetTransfer(ctx, key); readErr == nil && record.Position.Height > 0 && !record.Status.HasEnding() {
+			return record, nil
+		}
+	}
+	return ending, err
 }
 
 func newPendingHistoryCommand(parentName string) *cobra.Command {

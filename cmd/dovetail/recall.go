@@ -45,7 +45,7 @@ func addRecallFlags(command *cobra.Command, content *recall.Content) {
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := content.OriginalID.UnmarshalText([]byte(arguments[0])); err != nil {
-			return err
+			return cli.MarkNoEffect(err)
 		}
 		return options.sendRecall(command, content)
 	}
@@ -60,7 +60,7 @@ func addRecallFlags(command *cobra.Command, content *recall.Content) {
 func (o *sendOptions) sendRecall(command *cobra.Command, content *recall.Content) error {
 	id, err := o.parseID(command)
 	if err = errors.Join(err, content.Validate()); err != nil {
-		return err
+		return cli.MarkNoEffect(err)
 	}
 	key := content.GetOriginalKey()
 	original, err := queryLedger(command, &o.connection, func(ledger *client.Client, ctx context.Context) (*client.TransferRecord, error) {
@@ -71,31 +71,20 @@ func (o *sendOptions) sendRecall(command *cobra.Command, content *recall.Content
 		return record, err
 	})
 	if err != nil {
-		return o.wrapRecallError(fmt.Errorf("read the original: %w", err))
+		return fmt.Errorf("read the original: %w", err)
 	}
 	sender := key.Firm
 	if content.Type != recall.TypeRequest {
 		sender = original.Transfer.Credit.Firm()
 	}
 	message := protocol.NewMessage(id, sender, content.GetRecipient(original.Transfer), nil)
-	return o.runSend(command, sender, &message, func(ctx context.Context, ledger *client.Client) (outcome client.Outcome, err error) {
+	return o.runSend(command, sender, &message, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
 		recalls, err := o.encryption.newRecallClient(ctx, &o.connection, ledger, sender)
-		if err == nil {
-			outcome, err = recalls.Send(ctx, id, *content)
+		if err != nil {
+			return client.Outcome{}, err
 		}
-		if outcome.Status == "" {
-			err = o.wrapRecallError(err)
-		}
-		return outcome, err
+		return recalls.Send(ctx, id, *content)
 	})
-}
-
-// wrapRecallError takes an error that preceded the submission. Unless it is final, an earlier run with --id may have sent the message.
-func (o *sendOptions) wrapRecallError(err error) error {
-	if o.id == "" || errors.Is(err, recall.ErrNotRecallable) {
-		return err
-	}
-	return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; an earlier run may have sent the message, so keep --id %s", err, o.id)}
 }
 
 func newRecallSendCommand() *cobra.Command {

@@ -50,10 +50,16 @@ func (o *sendOptions) reportRefusal(command *cobra.Command, err error) error {
 			}
 		}
 	}
-	if _, isUnknown := errors.AsType[*paymentrun.UnknownStateError](err); isUnknown && !o.isDryRun {
-		return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%s: %w; this run sent no row, but an earlier one may have, so %s", o.file, err, rerunAdvice)}
+	if _, isUnknown := errors.AsType[*paymentrun.UnknownStateError](err); isUnknown {
+		return o.classifyRunError(err)
 	}
 	return fmt.Errorf("nothing was sent: %s: %w", o.file, err)
+}
+
+// classifyRunError takes an error that ends a run before its first row, and that is no defect of the file.
+func (o *sendOptions) classifyRunError(err error) error {
+	state := sendState{mayHaveEffect: !o.isDryRun, advice: "this run sent no row, but an earlier one may have, so " + rerunAdvice}
+	return state.classifyError(fmt.Errorf("%s: %w", o.file, err))
 }
 
 func (o *sendOptions) newRun(command *cobra.Command, file *paymentcsv.File) (run *paymentrun.Run, err error) {
@@ -116,7 +122,9 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 	if o.isDryRun {
 		results, err = o.checkFile(ctx, command, file)
 		sendErr = paymentrun.ErrRetryInFlight // the only cause of a pending row in a dry run
-	} else if run, err = o.newRun(command, file); err == nil {
+	} else if run, err = o.newRun(command, file); err != nil {
+		return o.classifyRunError(err)
+	} else {
 		defer run.Close()
 		err = run.Prepare(ctx)
 	}
@@ -127,7 +135,7 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 	var resultsFile *os.File
 	if o.resultsFile != "" {
 		if resultsFile, err = os.Create(o.resultsFile); err != nil {
-			return o.reportRefusal(command, err)
+			return o.classifyRunError(err)
 		}
 		defer resultsFile.Close()
 		output = resultsFile

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -28,7 +27,7 @@ transfer is returned, which fails after a partial return.
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := original.ID.UnmarshalText([]byte(arguments[0])); err != nil {
-				return err
+				return cli.MarkNoEffect(err)
 			}
 			return options.sendReturn(command, original)
 		},
@@ -52,14 +51,14 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 		if err == nil && record.Status == client.StatusPending {
 			err = fmt.Errorf("%s of firm %d is pending", key.ID, key.Firm)
 		}
-		return record, o.wrapOriginalError(err)
+		return record, explainMissingOriginal(err)
 	})
 	if err != nil {
 		return fmt.Errorf("read the original: %w", err)
 	}
 	original := record.Transfer
 	if record.Status != client.StatusSettled || original == nil || !original.Kind.IsReturnable() {
-		return fmt.Errorf("%s of firm %d is not a settled payment, leg or post, so it cannot be returned", key.ID, key.Firm)
+		return cli.MarkNoEffect(fmt.Errorf("%s of firm %d is not a settled payment, leg or post, so it cannot be returned", key.ID, key.Firm))
 	}
 	transfer := protocol.NewReturn(id, original, original.Amount, []byte(o.reference))
 	if command.Flags().Changed("amount") || command.Flags().Changed("amount-major") {
@@ -68,27 +67,19 @@ func (o *sendOptions) sendReturn(command *cobra.Command, key protocol.TransferKe
 		}
 	}
 	if err := transfer.Validate(); err != nil {
-		return err
+		return cli.MarkNoEffect(err)
 	}
 	return o.runSend(command, transfer.Debit.Firm(), &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
 		return o.sendEncrypted(ctx, ledger, transfer, func(ctx context.Context, sent protocol.Transfer) (client.Outcome, error) {
-			outcome, err := ledger.SendReturn(ctx, client.Return{ID: id, Original: key, Amount: sent.Amount, Reference: sent.Reference})
-			if outcome.Status == "" {
-				err = o.wrapOriginalError(err)
-			}
-			return outcome, err
+			return ledger.SendReturn(ctx, client.Return{ID: id, Original: key, Amount: sent.Amount, Reference: sent.Reference})
 		})
 	})
 }
 
-// wrapOriginalError returns the error of reading a return's original. Unless it shows that the original cannot be returned, an earlier
-// run with --id may have paid. An original that is absent or pending does not show that, because the validator may lag.
-func (o *sendOptions) wrapOriginalError(err error) error {
-	if err == nil || o.id == "" || o.isDryRun || errors.Is(err, client.ErrNotReturnable) {
-		return err
-	}
+// explainMissingOriginal adds the causes of an error of reading the entry that a transfer refers to.
+func explainMissingOriginal(err error) error {
 	if code := client.GetCode(err); code == client.CodeNotFound || code == client.CodeForbidden {
-		err = fmt.Errorf("%w; either the original's ID or --firm is wrong, or the original has not settled at this validator", err)
+		return fmt.Errorf("%w; either the original's ID or --firm is wrong, or the original has not settled at this validator", err)
 	}
-	return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; an earlier run may have paid, so repeat the command with --id %s", err, o.id)}
+	return err
 }

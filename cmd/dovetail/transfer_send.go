@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,11 +18,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-const (
-	exitOutcomeUnknown = 5
-	exitAlreadyPaid    = 6
-	defaultSendTimeout = time.Minute
-)
+const defaultSendTimeout = time.Minute
 
 type sendOptions struct {
 	connection       cli.Connection
@@ -33,6 +27,8 @@ type sendOptions struct {
 	decimalSeparator string
 	encryption       encryptionFlags
 	isPlaintext      bool
+	// hasRelativeDeadline is set for a duration in --until, which gives each run another deadline.
+	hasRelativeDeadline bool
 
 	id, from, to, currency, amount, amountMajor, reference string
 
@@ -147,8 +143,12 @@ func (o *sendOptions) addAmountFlags(command *cobra.Command) {
 	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", "`character` before the decimals, \".\" or \",\"; needed only for amounts such as 1,234")
 }
 
-// addSubmissionFlags registers the flags of every command that sends a transfer.
+// addSubmissionFlags registers the flags of every command that sends a transfer, and classifies the errors of its RunE.
 func (o *sendOptions) addSubmissionFlags(command *cobra.Command) {
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return o.getSendState(o.id).classifyError(run(command, arguments))
+	}
 	o.connection.AddFlags(command)
 	o.connection.AddKeyFlag(command, protocol.RolePayment)
 	flags := command.Flags()
@@ -163,6 +163,10 @@ func (o *sendOptions) addSubmissionFlags(command *cobra.Command) {
 		}
 		return nil
 	}
+}
+
+func (o *sendOptions) getSendState(id string) sendState {
+	return sendState{mayHaveEffect: o.id != "" && !o.isDryRun, advice: "the transfer may have taken effect or may still, so repeat the command with --id " + id}
 }
 
 // addEncryptionFlags follows addPaymentFlags in a command that encrypts its references.
@@ -184,14 +188,14 @@ const sendExitStatuses = `An ID moves money at most once, so repeating the comma
 
 Exit status: 0 if the transfer settled; 1 if nothing was sent; 4 if it was rejected or refused; 5 if the
 outcome is unknown or could not be written, in which case run the command again with the same --id. With --id,
-an expiry or a refusal of the connection or key gives 5 too, because an earlier run may have paid.`
+an expiry or an error of the connection or key gives 5 too, because an earlier run may have paid.`
 
 func (o *sendOptions) parseID(command *cobra.Command) (protocol.TransferID, error) {
 	id := client.NewTransferID()
 	// An empty --id, as from an unset shell variable, must not silently become a random ID.
 	if command.Flags().Changed("id") {
 		if err := id.UnmarshalText([]byte(o.id)); err != nil {
-			return id, fmt.Errorf("--id: %w", err)
+			return id, cli.MarkNoEffect(fmt.Errorf("--id: %w", err))
 		}
 	}
 	return id, nil
@@ -199,12 +203,12 @@ func (o *sendOptions) parseID(command *cobra.Command) (protocol.TransferID, erro
 
 func (o *sendOptions) parseAmount(currency protocol.Currency) (protocol.Amount, error) {
 	if o.amount == "" && o.amountMajor == "" {
-		return 0, errors.New("--amount or --amount-major is required")
+		return 0, cli.MarkNoEffect(errors.New("--amount or --amount-major is required"))
 	}
 	format := money.AmountFormat{IsMajor: o.amountMajor != "", DecimalSeparator: o.decimalSeparator}
 	amount, err := money.ParseAmount(o.amount+o.amountMajor, currency, format)
 	if err != nil {
-		return 0, fmt.Errorf("%s: %w", client.CodeInvalidAmount, err)
+		return 0, cli.MarkNoEffect(fmt.Errorf("%s: %w", client.CodeInvalidAmount, err))
 	}
 	return amount, nil
 }
@@ -216,7 +220,7 @@ func (o *sendOptions) parsePayment(command *cobra.Command) (transfer protocol.Tr
 		return transfer, err
 	}
 	if err := transfer.Currency.UnmarshalText([]byte(strings.ToUpper(o.currency))); err != nil {
-		return transfer, fmt.Errorf("--currency: %s: %w", client.CodeInvalidCurrency, err)
+		return transfer, cli.MarkNoEffect(fmt.Errorf("--currency: %s: %w", client.CodeInvalidCurrency, err))
 	}
 	transfer.Amount, err = o.parseAmount(transfer.Currency)
 	return transfer, err
@@ -229,10 +233,10 @@ func (o *sendOptions) parseTransfer(command *cobra.Command) (protocol.Transfer, 
 		return transfer, err
 	}
 	if err := transfer.Debit.UnmarshalText([]byte(o.from)); err != nil {
-		return transfer, fmt.Errorf("--from: %w", err)
+		return transfer, cli.MarkNoEffect(fmt.Errorf("--from: %w", err))
 	}
 	if err := transfer.Credit.UnmarshalText([]byte(o.to)); err != nil {
-		return transfer, fmt.Errorf("--to: %w", err)
+		return transfer, cli.MarkNoEffect(fmt.Errorf("--to: %w", err))
 	}
 	return transfer, nil
 }
@@ -247,7 +251,7 @@ func (o *sendOptions) sendTransfer(command *cobra.Command) error {
 
 func (o *sendOptions) sendParsedTransfer(command *cobra.Command, transfer protocol.Transfer) error {
 	if err := transfer.Validate(); err != nil {
-		return err
+		return cli.MarkNoEffect(err)
 	}
 	return o.runSend(command, transfer.GetOwner(), &transfer, func(ctx context.Context, ledger *client.Client) (client.Outcome, error) {
 		return o.sendEncrypted(ctx, ledger, transfer, ledger.Send)
@@ -255,11 +259,12 @@ func (o *sendOptions) sendParsedTransfer(command *cobra.Command, transfer protoc
 }
 
 // sendEncrypted calls send with transfer, whose reference it encrypts. Each run encrypts to other bytes, and an earlier run may
-// have sent plaintext, so it recognizes the same payment under the ID by its decrypted content.
+// have sent plaintext, so it recognizes the same payment under the ID by its decrypted content, and with any deadline
+// if that is relative.
 func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, transfer protocol.Transfer,
 	send func(context.Context, protocol.Transfer) (client.Outcome, error),
 ) (outcome client.Outcome, err error) {
-	if len(transfer.Reference) == 0 {
+	if len(transfer.Reference) == 0 && !o.hasRelativeDeadline {
 		return send(ctx, transfer)
 	}
 	genesis, err := o.connection.ReadGenesis()
@@ -272,7 +277,7 @@ func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, 
 		return outcome, err
 	}
 	sent := transfer
-	if !o.isPlaintext {
+	if !o.isPlaintext && len(transfer.Reference) > 0 {
 		err = o.encryptReference(ctx, ledger, keyring, &sent)
 	}
 	if err == nil {
@@ -288,16 +293,22 @@ func (o *sendOptions) sendEncrypted(ctx context.Context, ledger *client.Client, 
 	case isUnused && outcome.Code == "" && (readErr == nil || errors.Is(err, remittance.ErrReadRegistry)):
 		readErr = err // an earlier run is pending here, or may be elsewhere
 	case isUnused && outcome.Code == "":
-		return outcome, err
+		return outcome, cli.MarkNoEffect(err)
 	case isUnused:
 		readErr = errors.New("the validator does not have the ID's earlier transfer yet")
 	case readErr == nil:
 		readErr = keyring.Decrypt(record.Transfer)
 	}
+	if readErr == nil && record.Transfer != nil && o.hasRelativeDeadline {
+		transfer.ReserveUntil, transfer.QueueUntil = record.Transfer.ReserveUntil, record.Transfer.QueueUntil
+	}
 	switch {
 	case readErr != nil:
 		return client.Outcome{Firm: key.Firm, ID: key.ID, Status: client.StatusPending}, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, readErr)
 	case record.Transfer == nil || !remittance.HasEqualContent(record.Transfer, &transfer):
+		if outcome.Code == "" {
+			err = cli.MarkNoEffect(err)
+		}
 		return outcome, err
 	}
 	outcome = client.Outcome{Firm: key.Firm, ID: key.ID, Status: record.Status, Result: record.Result, Position: record.Position}
@@ -327,15 +338,6 @@ func describeOutcome(outcome *client.Outcome) string {
 	return fmt.Sprintf("%s at height %d, index %d: ID %s of firm %d", outcome.Status, outcome.Position.Height, outcome.Position.Index, outcome.ID, outcome.Firm)
 }
 
-// mayHideEarlierSubmission reports a refusal that is caused by this run's connection, validator or key, and not by the payment. Another
-// submission of the same ID may then have settled, or still settle.
-func mayHideEarlierSubmission(outcome *client.Outcome) bool {
-	return outcome.Code.IsRetryable() || slices.Contains([]client.Code{
-		client.CodeUnauthenticated, client.CodeForbidden, client.CodeWrongNetwork, client.CodeUnauthorizedKey, client.CodeInvalidSignature,
-		client.CodeUnsupportedVersion, client.CodeInvalidRequest, client.CodeUnknownRoute,
-	}, outcome.Code)
-}
-
 // runSend calls send, which sends transfer with a client that signs for firm, and reports the outcome.
 func (o *sendOptions) runSend(command *cobra.Command, firm protocol.FirmID, transfer *protocol.Transfer, send func(context.Context, *client.Client) (client.Outcome, error)) error {
 	if o.isDryRun {
@@ -351,30 +353,17 @@ func (o *sendOptions) runSend(command *cobra.Command, firm protocol.FirmID, tran
 	}
 	ctx, cancel := o.connection.NewContext(command)
 	defer cancel()
-	if !cli.IsJSON(command) {
-		// The ID is shown first, so that it survives a kill of this process.
-		fmt.Fprintf(command.ErrOrStderr(), "Sending %s with ID %s\n", describePayment(transfer), transfer.ID)
-	}
+	printSendingID(command, describePayment(transfer), transfer.ID)
+	state := o.getSendState(transfer.ID.String())
 	outcome, err := send(ctx, ledger)
-	if err == nil {
-		if err := cli.Printf(command, outcome, "%s", describeOutcome(&outcome)); err != nil {
-			return &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("the transfer has status %s, but writing its outcome failed: %w; to get it, repeat the command with --id %s", outcome.Status, err, transfer.ID)}
-		}
-		return nil
+	if outcome.Status == "" {
+		return state.classifyError(err)
 	}
-	if (mayHideEarlierSubmission(&outcome) || outcome.Status == client.StatusExpired) && command.Flags().Changed("id") {
-		// An earlier run may have sent the ID, and with a later expiry.
-		outcome.Status, outcome.Code, err = client.StatusPending, "", fmt.Errorf("%w: in this run, %s", client.ErrOutcomeUnknown, err.Error())
+	if err != nil && !state.isFinal(&outcome) {
+		outcome.Status, outcome.Code = client.StatusPending, ""
 	}
-	if _, isDefinite := errors.AsType[*client.OutcomeError](err); isDefinite {
-		if command.Flags().Changed("id") && !outcome.HasPosition() && outcome.Code != client.CodeIDConflict {
-			err = fmt.Errorf("%w; keep --id %s for any further attempt, because an earlier run with it may still settle", err, transfer.ID)
-		}
-		err = &cli.ExitError{Status: exitTransferNotSettled, Err: err}
-	} else if errors.Is(err, client.ErrOutcomeUnknown) {
-		err = &cli.ExitError{Status: exitOutcomeUnknown, Err: fmt.Errorf("%w; the transfer may still settle, so repeat the command with --id %s", err, transfer.ID)}
-	} else {
-		return err
+	if printErr := cli.Printf(command, outcome, "%s", describeOutcome(&outcome)); err == nil && printErr != nil {
+		state.mayHaveEffect, err = true, fmt.Errorf("the transfer has status %s, but writing its outcome failed: %w", outcome.Status, printErr)
 	}
-	return cmp.Or(err, cli.Printf(command, outcome, "%s", describeOutcome(&outcome)))
+	return state.classifyError(err)
 }

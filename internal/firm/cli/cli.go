@@ -25,7 +25,7 @@ const (
 	exitPINRejected = 77
 )
 
-// ExitError selects an exit status other than 1.
+// ExitError selects an exit status.
 type ExitError struct {
 	Status int
 	Err    error
@@ -34,6 +34,15 @@ type ExitError struct {
 func (e *ExitError) Error() string { return e.Err.Error() }
 
 func (e *ExitError) Unwrap() error { return e.Err }
+
+// MarkNoEffect gives status 1 to an error that shows that no run of this command line can have had an effect, such as an invalid flag.
+// It returns nil for nil.
+func MarkNoEffect(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &ExitError{Status: 1, Err: err}
+}
 
 // Execute adds --json to root, runs it and returns the exit status. The first SIGINT or SIGTERM
 // cancels the command's context; the second one has its default effect.

@@ -83,7 +83,7 @@ func (c *Connection) ListURLs() ([]string, error) {
 	case len(c.URLs) > 0:
 		return c.URLs, nil
 	case c.DevnetDirectory == "":
-		return nil, errors.New("--node or --devnet is required")
+		return nil, MarkNoEffect(errors.New("--node or --devnet is required"))
 	}
 	manifest, err := devnet.ReadManifest(c.DevnetDirectory)
 	if err != nil {
@@ -100,7 +100,7 @@ func (c *Connection) ReadGenesis() (*protocol.Genesis, error) {
 	case c.DevnetDirectory != "":
 		return protocol.ReadGenesis(devnet.GetGenesisPath(c.DevnetDirectory))
 	}
-	return nil, errors.New("--genesis or --devnet is required")
+	return nil, MarkNoEffect(errors.New("--genesis or --devnet is required"))
 }
 
 // GetKeyPath returns the value of --key, or else the path of firm's key for role in --devnet, or else "".
@@ -115,7 +115,7 @@ func (c *Connection) GetKeyPath(firm protocol.FirmID, role protocol.KeyRole) str
 func (c *Connection) ReadSigner(firm protocol.FirmID, role protocol.KeyRole) (crypto.Signer, error) {
 	path := c.GetKeyPath(firm, role)
 	if path == "" {
-		return nil, fmt.Errorf("--key is required: the file or pkcs11: URI of firm %d's %s key", firm, role)
+		return nil, MarkNoEffect(fmt.Errorf("--key is required: the file or pkcs11: URI of firm %d's %s key", firm, role))
 	}
 	return signers.Open(path)
 }
@@ -161,7 +161,7 @@ func (c *Connection) BuildFirmConfig(firm protocol.FirmID) (client.Config, error
 		return config, err
 	}
 	if config.Network == (protocol.Network{}) {
-		return config, errors.New("--genesis or --devnet is required, because signatures and transfer IDs cover the genesis hash")
+		return config, MarkNoEffect(errors.New("--genesis or --devnet is required, because signatures and transfer IDs cover the genesis hash"))
 	}
 	config.Firm = firm
 	return config, nil
