@@ -26,7 +26,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/delivery"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/fallbacks"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/ledgerhead"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
@@ -86,6 +88,7 @@ type Connector struct {
 	firm     protocol.FirmID
 	ids      identifiers.Deriver
 	ledger   *client.Client
+	head     *ledgerhead.Cache
 	keyring  *customerdata.Keyring
 	payer    *payer
 	feed     *sharedfeed.Reader
@@ -96,6 +99,7 @@ type Connector struct {
 	monitor  *monitor
 	logger   *slog.Logger
 
+	fallbacks fallbacks.Set
 	telemetry *telemetry.Telemetry
 	fileTasks []*fileTask
 
@@ -138,7 +142,8 @@ func New(config Config) (_ *Connector, err error) {
 	}
 	lifetime, stop := context.WithCancel(context.Background())
 	var fallbackErr error
-	c.keyring, fallbackErr = customerdata.NewKeyring(lifetime, c.ledger, config.Client, config.EncryptionKeyDirectory)
+	c.fallbacks, fallbackErr = fallbacks.NewSet(config.Client)
+	c.keyring = customerdata.NewKeyring(lifetime, c.ledger, c.fallbacks, config.Client, config.EncryptionKeyDirectory)
 	c.monitor, err = newMonitor(&c.config)
 	if err = errors.Join(err, fallbackErr, c.loadTokens(), c.loadRoutingTable(), c.keyring.LoadPrivateKeys()); err == nil {
 		err = c.openAuditLog()
@@ -151,8 +156,10 @@ func New(config Config) (_ *Connector, err error) {
 	for _, access := range []func() error{c.loadTokens, c.loadRoutingTable, c.keyring.LoadPrivateKeys, c.auditLog.WriteSnapshot} {
 		c.fileTasks = append(c.fileTasks, &fileTask{access: access, logger: c.logger})
 	}
+	c.head = ledgerhead.NewCache(lifetime, c.ledger)
 	c.finder = lookup.NewFinder(lifetime, lookup.Config{
 		Firm: c.firm, IDs: c.ids, Ledger: c.ledger, Keyring: c.keyring, RoutingTable: &c.routingTable, Logger: c.logger,
+		Head: c.head, HasFallbacks: len(config.Client.FallbackURLs) > 0,
 		Tracker: pending.NewTracker(lifetime, c.ledger, c.firm, memory.PendingWindowBytes),
 		IsOpen:  func(id protocol.TransferID) bool { return c.payer.findOpenPayment(id) != nil },
 	})
@@ -181,8 +188,8 @@ func (c *Connector) openAuditLog() (err error) {
 func (c *Connector) close() error {
 	c.payer.stop()
 	c.ledger.Close()
-	c.monitor.close()
-	c.keyring.Close()
+	c.monitor.validators.Close()
+	c.fallbacks.Close()
 	defer c.telemetry.Close()
 	return c.auditLog.Close()
 }
@@ -223,6 +230,7 @@ func (c *Connector) Serve(ctx context.Context, listener *httplistener.Listener) 
 	}
 	background.Go(func() { runPeriodically(ctx, customerdata.KeyRefreshInterval, c.refreshKeys) })
 	background.Go(func() { runPeriodically(ctx, monitorInterval, c.keyring.ConfirmKeys) })
+	background.Go(func() { runPeriodically(ctx, monitorInterval, c.head.Refresh) })
 	// checkLedger reports a failure.
 	background.Go(func() { runPeriodically(ctx, auditFlushInterval, func(context.Context) { _ = c.auditLog.Flush() }) })
 	background.Go(func() { runPeriodically(ctx, monitorInterval, c.checkLedger) })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -34,14 +35,17 @@ func (p *payer) followOwnEnding(ctx context.Context, started *payment, id protoc
 }
 
 // followEnding returns a payment with the outcome of started, unless selectStart returns a pending transfer for that. It then gets
-// the outcome of that transfer's ending, unless ctx ends first. A queued payment can wait for days, so only an ending that exists counts.
+// the outcome of that transfer's ending, unless ctx or the connector ends first. A queued payment can wait for days, so only an ending that exists counts.
 func (p *payer) followEnding(ctx context.Context, started *payment, selectStart func(finality.Outcome) (pending.Start, bool)) *payment {
 	followed := &payment{done: make(chan struct{})}
+	var once sync.Once
 	finish := func(result finality.Outcome) {
-		p.mutex.Lock()
-		followed.setOutcome(result)
-		p.mutex.Unlock()
-		followed.wakeWaiters()
+		once.Do(func() {
+			p.mutex.Lock()
+			followed.setOutcome(result)
+			p.mutex.Unlock()
+			followed.wakeWaiters()
+		})
 	}
 	finishAfterRead := func(read func(context.Context) (*finality.Outcome, error)) {
 		p.endingReads.Add(func() {
@@ -62,6 +66,9 @@ func (p *payer) followEnding(ctx context.Context, started *payment, selectStart 
 		case start.IsQueued:
 			finishAfterRead(func(ctx context.Context) (*finality.Outcome, error) { return p.finder.ReadEnding(ctx, start) })
 		default:
+			// A stopped tracker reports no ending.
+			stop := context.AfterFunc(p.lifetime, func() { finish(started.outcome) })
+			context.AfterFunc(ctx, func() { stop() })
 			p.finder.Tracker.Watch(ctx, start, func(record *client.TransferRecord) {
 				finishAfterRead(func(ctx context.Context) (*finality.Outcome, error) { return p.finder.ConvertEnding(ctx, record) })
 			})
@@ -123,25 +130,17 @@ func (c *Connector) waitForChange(call *call, found *lookup.Payment, waitEnd tim
 	}
 }
 
-// checkStatedDeadline lets a payment be signed again once the ledger has passed deadline. Only a certified rejection is then final,
-// because an earlier attempt can still take a position.
+// checkStatedDeadline applies pending.CheckDeadline to the deadline of a JSON request.
 func (c *Connector) checkStatedDeadline(ctx context.Context, kind protocol.TransferKind, deadline protocol.Time) (refusal *finality.Outcome, denial *client.Problem) {
-	roundInterval, err := c.payer.readRoundInterval()
+	head, err := c.head.Read(ctx)
 	if err != nil {
 		return new(finality.NewFailure(client.CodeUnavailable, "%v", err)), nil
 	}
-	now := time.Now()
-	cause := pending.CheckDeadline(kind, deadline, now, roundInterval)
-	if cause == nil {
-		return nil, nil
-	}
-	if !errors.Is(cause, pending.ErrDeadlineTooNear) {
+	switch cause := pending.CheckDeadline(kind, deadline, head.GetTime(), head.RoundInterval); {
+	case errors.Is(cause, pending.ErrDeadlineTooNear):
+		return new(finality.NewUnsentFailure(finality.CodeDeadlineTooNear, "%v", cause)), nil
+	case cause != nil:
 		return nil, problems.New(client.CodeInvalidRequest, "%v", cause)
 	}
-	if now.UnixMilli() > int64(deadline) {
-		if status, err := c.ledger.GetStatus(ctx); err == nil && status.LedgerTime > deadline {
-			return nil, nil
-		}
-	}
-	return new(finality.NewUnsentFailure(finality.CodeDeadlineTooNear, "%v", cause)), nil
+	return nil, nil
 }

@@ -114,3 +114,30 @@ func TestCopyNeverPaysAndDuplicatePaysOnce(t *testing.T) {
 		f.requireReceivedAmounts(200, 0)
 	})
 }
+
+func TestEnvelopeOfAnotherFirmHasNoEffectForAnyKindOfMessage(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInstantPayments(1)
+		payer, payee := f.newConnector(0), f.newConnector(1)
+		payer.requireStatusesAt(withoutWait, buildCreditTransfer(buildInstantTransaction(1, "5")), "PDNG")
+		time.Sleep(time.Second)
+		for _, test := range []struct {
+			sender                             *testConnector
+			name, document, from, to, expected string
+		}{
+			{payer, "camt.056.001.09", buildRecall(buildRecallTransaction("C1", formatOriginal(1, 1))), "AAAA", "BBBB", "ACTC"},
+			{payee, "pacs.002.001.11", buildStatusReport(buildStatus(1, "<TxSts>ACCP</TxSts>")), "BBBB", "AAAA", "ACSC"},
+			{payee, "camt.029.001.10", buildRefusal("S1", formatOriginal(1, 1)), "BBBB", "AAAA", "ACTC"},
+		} {
+			buildMessage := func(from, to, flags string) string {
+				return editMessage(buildEnvelope(flags, test.document), "pacs.008.001.09", test.name, "BBBBUS33XXX", "{to}US33", "AAAAUS33XXX", from+"US33", "{to}", to)
+			}
+			test.sender.requireResponse("/v1/iso20022", buildMessage("CCCC", test.to, ""), http.StatusBadRequest, "Fr CCCCUS33")
+			test.sender.requireResponse("/v1/iso20022", buildMessage(test.from, "CCCC", ""), http.StatusBadRequest, "To CCCCUS33")
+			for _, flags := range []string{"", "<CpyDplct>COPY</CpyDplct>"} {
+				test.sender.requireResponse("/v1/iso20022", buildMessage(test.from, test.to, flags), http.StatusOK, "<TxSts>"+test.expected)
+			}
+		}
+		payee.requireStatuses(editMessage(buildRefusal("S2", formatOriginal(1, 1)), "AAAAUS33", "CCCCUS33"), "PDNG RC04")
+	})
+}

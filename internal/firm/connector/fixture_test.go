@@ -62,9 +62,17 @@ type fixture struct {
 func runFixture(t *testing.T, test func(*fixture)) { runFixtureWithSpec(t, devnet.NewSpec(4), test) }
 
 func runFixtureWithSpec(t *testing.T, spec devnet.Spec, test func(*fixture)) {
+	runFixtureWithClockOffset(t, spec, 0, test)
+}
+
+// runFixtureWithClockOffset gives the validators clocks that are offset ahead of the connectors'.
+func runFixtureWithClockOffset(t *testing.T, spec devnet.Spec, offset time.Duration, test func(*fixture)) {
 	t.Parallel()
 	// Virtual time starts in 2000, before the samples' settlement dates.
-	advanceClock := func(protocol.ValidatorID, *node.Options) {
+	advanceClock := func(_ protocol.ValidatorID, options *node.Options) {
+		if offset != 0 {
+			options.WallClock = func() time.Time { return time.Now().Add(offset) }
+		}
 		time.Sleep(time.Until(time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)))
 	}
 	nodetest.RunSpec(t, spec, advanceClock, func(t *testing.T, cluster *nodetest.Cluster) {
@@ -101,7 +109,7 @@ func (f *fixture) publishKey(firm protocol.FirmID, path string) {
 
 func (f *fixture) administer(firm protocol.FirmID, action protocol.Action) {
 	config := f.buildClientConfig(firm, int(firm))
-	config.Signer = f.Secrets.Firms[firm].Administration
+	config.Signer, config.MinLedgerTime = f.Secrets.Firms[firm].Administration, f.GetStatus(0).LedgerTime
 	require.Value(require.Value(client.New(config)).SendOperation(f.Context(), protocol.Operation{
 		ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: codec.Encode(&protocol.Administration{Actions: []protocol.Action{action}}),
 	}))

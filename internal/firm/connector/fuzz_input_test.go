@@ -3,6 +3,7 @@ package connector
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
@@ -24,7 +25,7 @@ func FuzzTreasuryRequests(f *testing.F) {
 		if strictjson.Unmarshal(data, &request) != nil {
 			return
 		}
-		if group, err := offline.convertGroup(&request); err == nil {
+		if group, err := offline.convertGroup(&request, time.Now()); err == nil {
 			for index, leg := range group.Legs {
 				if leg.Amount <= 0 || leg.Debit != *request.Legs[index].Debit || leg.Credit != *request.Legs[index].Credit {
 					t.Errorf("leg %d of %s gives the transfer %+v", index, data, leg)

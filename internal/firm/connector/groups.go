@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
 const (
@@ -54,7 +56,7 @@ type GroupResponse struct {
 	Legs   []PaymentResponse     `json:"legs"`
 }
 
-func (c *Connector) convertGroup(request *GroupRequest) (*protocol.Group, error) {
+func (c *Connector) convertGroup(request *GroupRequest, now time.Time) (*protocol.Group, error) {
 	group := &protocol.Group{Expiry: request.Expiry}
 	for index, leg := range request.Legs {
 		if leg.Debit == nil || leg.Credit == nil || leg.Currency == (protocol.Currency{}) || leg.Amount == nil {
@@ -70,7 +72,7 @@ func (c *Connector) convertGroup(request *GroupRequest) (*protocol.Group, error)
 		group.Legs = append(group.Legs, protocol.Transfer{ID: c.ids.DeriveTransferID(leg.IdempotencyKey), Debit: *leg.Debit, Credit: *leg.Credit, Currency: leg.Currency, Amount: amount})
 	}
 	switch {
-	case request.Expiry <= 0 || request.Expiry > protocol.Time(time.Now().Add(maxGroupLifetime).UnixMilli()):
+	case request.Expiry <= 0 || request.Expiry > protocol.Time(now.Add(maxGroupLifetime).UnixMilli()):
 		return nil, fmt.Errorf("expiry_ms is %d, expected Unix milliseconds at most %s from now", request.Expiry, maxGroupLifetime)
 	case !slices.Contains(group.ListFirms(), c.firm):
 		return nil, fmt.Errorf("no leg debits firm %d, whose connector this is", c.firm)
@@ -93,7 +95,11 @@ func (c *Connector) admitGroup(call *call, needsApprovals bool) (admitted *admit
 	if admitted.wait, err = call.readJSON(&admitted.request, maxGroupBodyBytes); err != nil {
 		return nil, err
 	}
-	if admitted.Group, err = c.convertGroup(&admitted.request); err != nil {
+	head, err := c.head.Read(call.request.Context())
+	if err != nil {
+		return nil, err
+	}
+	if admitted.Group, err = c.convertGroup(&admitted.request, head.GetTime()); err != nil {
 		return nil, problems.New(client.CodeInvalidRequest, "%v", err)
 	}
 	transaction, err := admitted.BuildTransaction(c.config.Client.Network, c.firm, admitted.request.Approvals)
@@ -146,6 +152,9 @@ func checkApprovers(group *protocol.Group, transaction *protocol.Transaction) er
 }
 
 func (c *Connector) postGroupApproval(call *call) error {
+	if problem := c.config.checkPaymentKey(); problem != nil {
+		return problem
+	}
 	admitted, err := c.admitGroup(call, false)
 	if err != nil {
 		return err
@@ -163,6 +172,8 @@ func (c *Connector) postGroup(call *call) error {
 		return c.answerExpiredRetry(call, admitted, err)
 	} else if err != nil {
 		return err
+	} else if problem := c.config.checkPaymentKey(); problem != nil {
+		return c.answerDecidedRetry(call, admitted, problem)
 	}
 	// Like a payment, the group outlives its request.
 	allocation := &memory.Allocation{Budget: &c.budget, Percent: memory.PaymentPercent}
@@ -190,6 +201,34 @@ func (c *Connector) postGroup(call *call) error {
 		}
 	}()
 	call.writeGroupResponse(admitted, call.waitForOutcomes(legs, admitted.wait))
+	return nil
+}
+
+// answerDecidedRetry answers, without a signature, a group whose legs all have consecutive positions. For any other group, and for one
+// with a leg that this firm may not read, it returns denial.
+func (c *Connector) answerDecidedRetry(call *call, admitted *admittedGroup, denial error) error {
+	outcomes := make([]finality.Outcome, len(admitted.Legs))
+	err := c.finder.ForEachWithTimeout(call.request.Context(), len(outcomes), func(ctx context.Context, index int) error {
+		leg := &admitted.Legs[index]
+		record, err := c.finder.LookUpTransfer(ctx, protocol.TransferKey{Firm: leg.Debit.Firm(), ID: leg.ID})
+		switch {
+		case err != nil && client.GetCode(err) != client.CodeForbidden:
+			return problems.ConvertLedgerError(err)
+		case record == nil || record.Transfer == nil || !bytes.Equal(codec.Encode(record.Transfer), codec.Encode(leg)):
+			return denial
+		}
+		outcomes[index] = finality.ConvertRecord(record)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for index, result := range outcomes {
+		if first := outcomes[0]; result.Status != first.Status || result.Position != (protocol.Position{Height: first.Position.Height, Index: first.Position.Index + uint32(index)}) {
+			return denial
+		}
+	}
+	call.writeGroupResponse(admitted, outcomes)
 	return nil
 }
 

@@ -19,8 +19,11 @@ import (
 )
 
 func (c *Connector) getInstantPayment(call *call) error {
+	if _, err := c.head.Read(call.request.Context()); err != nil {
+		return err
+	}
 	query := pending.Query{List: pending.ListIncomingReservations, Limit: 1, IsSelected: func(transfer *protocol.Transfer) bool {
-		return call.token.HasAccount(transfer.Credit) && instant.MayBeInstant(transfer, time.Now())
+		return call.token.HasAccount(transfer.Credit) && instant.MayBeInstant(transfer, c.head.GetCached().GetTime())
 	}}
 	open, page, err := c.readOpenTransfers(call, query, func(read *delivery.Movement) bool { return read.Document != nil })
 	if err != nil {
@@ -136,6 +139,9 @@ func (c *Connector) convertInstantAnswer(ctx context.Context, caller *tokens.Tok
 	}
 	if problem := caller.CheckReservation(tokens.RightRead|tokens.RightAnswer, found.Record.Transfer); problem != nil {
 		return problem
+	}
+	if err := c.checkHeaderRecipient(message, found.Key.Firm); err != nil && !message.Envelope.IsCopy {
+		return err
 	}
 	if found.Record.Status != client.StatusReserved || message.Envelope.IsCopy {
 		finality.ApplyOutcome(status, found.GetOutcome())

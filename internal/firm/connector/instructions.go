@@ -33,8 +33,7 @@ type instruction struct {
 	hasDebit bool
 	// original is set for a return. Connector.resolveReturn completes its transfer.
 	original *original
-	// deadline, unless zero, is the last ledger time at which the payment may settle.
-	deadline protocol.Time
+	paymentDeadlines
 	// statedDeadline, unless zero, is that of a pending transfer that a JSON request states.
 	statedDeadline protocol.Time
 	// markerID is set for a resubmission.

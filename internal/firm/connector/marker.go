@@ -25,8 +25,11 @@ const (
 
 // readMarkerTimeout returns the timeout for two consecutive markers at the network's round interval.
 func (p *payer) readMarkerTimeout() (time.Duration, error) {
-	interval, err := p.readRoundInterval()
-	return max(minMarkerTimeout, 2*interval+markerTimeoutMargin), err
+	head, err := p.head.Read(p.lifetime)
+	if err != nil {
+		return 0, err
+	}
+	return max(minMarkerTimeout, 2*head.RoundInterval+markerTimeoutMargin), nil
 }
 
 // markersPerTransaction is within the limits of a transaction's transfers and bytes.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -89,18 +90,22 @@ func (c *Connector) completeInstruction(ctx context.Context, call *call, in *ins
 // applyPeriod sets the deadline of in, or returns why it cannot be signed now.
 func (c *Connector) applyPeriod(ctx context.Context, in *instruction, transaction *iso20022.Transaction) *iso20022.Reason {
 	start, end, reason := transaction.GetPeriod()
-	now := time.Now()
-	switch hasEnded := end.Element != "" && !now.Before(end.Time); {
-	case reason != nil:
+	if reason != nil || start.Element == "" && end.Element == "" {
 		return reason
-	case hasEnded:
-	case now.Before(start.Time):
+	}
+	head, err := c.head.Read(ctx)
+	if err != nil {
+		return finality.NewOutageReason("%v", err)
+	}
+	switch now := head.GetTime(); {
+	case end.Element != "" && !now.Before(end.Time):
+	case head.GetMinTime().Before(start.Time):
 		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidDate, "%s begins at %s, and the connector holds no payment; send the message again then",
 			start.Element, start.Time.UTC().Format(time.RFC3339))
 	case end.Element == "":
 		return nil
 	default:
-		in.deadline = protocol.Time(end.Time.UnixMilli())
+		in.deadline, in.isDeadlineDistant = protocol.Time(end.Time.UnixMilli()), end.Time.After(now.Add(c.config.Client.Expiry))
 		return nil
 	}
 	// No connector's transaction expires after the deadline. The lookup that precedes each refusal reads this block or a later one.
@@ -147,15 +152,16 @@ func (c *Connector) applyMessageTerms(ctx context.Context, in *instruction, tran
 	if !isAnswered && terms.QueueUntil == 0 {
 		return nil
 	}
-	roundInterval, err := c.payer.readRoundInterval()
+	head, err := c.head.Read(ctx)
 	switch {
 	case err != nil:
 		return finality.NewOutageReason("%v", err)
 	case isAnswered:
-		in.transfer, reason = instant.Reserve(in.transfer, in.deadline, time.Now(), roundInterval)
+		in.maxReserveUntil = cmp.Or(in.deadline, math.MaxInt64)
+		in.transfer, reason = instant.Reserve(in.transfer, in.maxReserveUntil, head.GetTime(), head.RoundInterval)
 	default:
-		reason = terms.ApplyToMessage(&in.transfer, transaction, in.deadline, time.Now(), roundInterval)
+		reason = terms.ApplyToMessage(&in.transfer, transaction, in.deadline, head.GetTime(), head.RoundInterval)
 	}
-	in.deadline = 0 // The transfer has it, so the transaction's expiry need not.
+	in.deadline, in.isDeadlineDistant = 0, false // The transfer has it, so the transaction's expiry need not.
 	return reason
 }

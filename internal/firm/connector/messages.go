@@ -41,10 +41,10 @@ func (c *Connector) findMessageFault(message *iso20022.Message) *messageFault {
 	return nil
 }
 
-// checkHeaderAgents compares the firms of the AppHdr's agents with those of a payment's. An agent that the routing
+// checkHeaderAgents compares the firms of the AppHdr's agents with those of a message that can have an effect. An agent that the routing
 // table lacks is the operator of a service, or a provider that sends for a firm.
 func (c *Connector) checkHeaderAgents(message *iso20022.Message) error {
-	if !message.Kind.IsPayment() || message.Envelope.IsCopy {
+	if message.Kind == iso20022.KindStatusRequest || message.Envelope.IsCopy {
 		return nil
 	}
 	table := c.routingTable.Load()
@@ -54,13 +54,23 @@ func (c *Connector) checkHeaderAgents(message *iso20022.Message) error {
 	}
 	firm, isKnown := table.FindFirm(to)
 	for _, transaction := range message.Transactions {
-		if !isKnown || transaction.Check() != nil {
+		// For any other kind, checkHeaderRecipient follows the search for its subject.
+		if !isKnown || !message.Kind.IsPayment() || transaction.Check() != nil {
 			continue
 		}
 		receiver := transaction.GetReceiver().Agent
 		if other, isOther := table.FindOtherFirm(receiver, firm); isOther && !to.Matches(receiver) {
 			return fmt.Errorf("the AppHdr has To %s of firm %d, but the Document has the receiver %s of firm %d", to, firm, receiver, other)
 		}
+	}
+	return nil
+}
+
+// checkHeaderRecipient refuses an answer or a recall for recipient if its AppHdr is addressed to another firm.
+func (c *Connector) checkHeaderRecipient(message *iso20022.Message, recipient protocol.FirmID) error {
+	_, to := message.Envelope.GetAgents()
+	if firm, isOther := c.routingTable.Load().FindOtherFirm(to, recipient); isOther {
+		return problems.New(client.CodeInvalidRequest, "the AppHdr has To %s of firm %d, but the Document names a payment with firm %d", to, firm, recipient)
 	}
 	return nil
 }
@@ -151,7 +161,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 		case fault != nil:
 			reason = fault.reason
 		case converted.isCopy:
-			reason = iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "the message is a copy, which pays nothing, and the ledger does not have its original")
+			reason = finality.NewCopyReason()
 		default:
 			reason = c.completeInstruction(ctx, call, &submitted.instruction, message, transaction)
 		}
@@ -198,7 +208,7 @@ func (c *Connector) paySubmission(call *call, paid *submission, wait time.Durati
 			submitted.plaintext = nil
 		}
 	}
-	payments, err := c.startInstructions(call, instructions)
+	payments, wait, err := c.startTransactions(call, instructions, wait)
 	if err != nil {
 		return err
 	}
@@ -225,7 +235,7 @@ func (c *Connector) paySubmission(call *call, paid *submission, wait time.Durati
 // paySingleTransaction is paySubmission and the response for a message of one transaction, which waits without a goroutine.
 func (c *Connector) paySingleTransaction(call *call, paid *submission, report *iso20022.StatusReport, wait time.Duration) error {
 	submitted := &paid.transactions[0]
-	payments, err := c.startInstructions(call, []*instruction{&submitted.instruction})
+	payments, wait, err := c.startTransactions(call, []*instruction{&submitted.instruction}, wait)
 	if err != nil {
 		return err
 	}

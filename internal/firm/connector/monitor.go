@@ -46,10 +46,10 @@ type balanceThreshold struct {
 
 // monitor has the state behind /readyz and the metrics.
 type monitor struct {
-	// validators and fallbacks try each validator once. fallbacks is nil without any.
-	validators, fallbacks *client.Client
-	thresholds            []balanceThreshold
-	balances              *prometheus.GaugeVec
+	// validators tries each --node once.
+	validators *client.Client
+	thresholds []balanceThreshold
+	balances   *prometheus.GaugeVec
 
 	health atomic.Pointer[health]
 	// listener is set once the connector serves.
@@ -72,18 +72,8 @@ func newMonitor(config *Config) (_ *monitor, err error) {
 	}
 	probe := config.Client
 	probe.FallbackURLs, probe.ReadAttempts = nil, len(probe.URLs)
-	if m.validators, err = client.New(probe); err != nil || len(config.Client.FallbackURLs) == 0 {
-		return m, err
-	}
-	probe.URLs, probe.ReadAttempts = config.Client.FallbackURLs, len(config.Client.FallbackURLs)
-	m.fallbacks, err = client.New(probe)
+	m.validators, err = client.New(probe)
 	return m, err
-}
-
-func (m *monitor) close() {
-	if m.validators.Close(); m.fallbacks != nil {
-		m.fallbacks.Close()
-	}
 }
 
 // readVersions succeeds if a validator of ledger answers reads, and accepts the connector's access key.
@@ -108,10 +98,11 @@ func (c *Connector) checkLedger(ctx context.Context) {
 		err = m.validators.CheckReadiness(ctx)
 	}
 	current.isValidatorReachable = err == nil
-	// Payments through a fallback need the keys and a header that an own validator has shown.
-	if err != nil && m.fallbacks != nil && (versions != nil || c.keyring.HasReadRegistry()) {
-		// Another firm's validator is not believed about versions.
-		if _, fallbackErr := readVersions(ctx, m.fallbacks); fallbackErr == nil && m.fallbacks.CheckReadiness(ctx) == nil {
+	// Payments through a fallback need the keys, the time and a header that an own validator has shown.
+	if err != nil && (versions != nil || c.keyring.HasReadRegistry() && c.head.GetCached() != nil) {
+		probeContext, cancel := context.WithTimeout(ctx, monitorTimeout)
+		defer cancel()
+		if c.fallbacks.IsAnyReady(probeContext) {
 			err = nil
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/auditlog"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/ledgerhead"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
@@ -31,10 +32,8 @@ const (
 type payment struct {
 	transfer    protocol.Transfer
 	fingerprint customerdata.Fingerprint
-	deadline    protocol.Time
-	// isDeadlineDistant is set if deadline followed the expiry of a transaction at the admission.
-	isDeadlineDistant bool
-	admission         *admission
+	paymentDeadlines
+	admission *admission
 	// submitOffset is for telemetry.Request.RecordLastOutcome.
 	submitOffset time.Duration
 	// done is closed once outcome is set.
@@ -43,6 +42,16 @@ type payment struct {
 	// payer.mutex guards isFinished and waiters.
 	isFinished bool
 	waiters    []*waiter
+}
+
+// paymentDeadlines has what a message's deadline means for the signing of its payment.
+type paymentDeadlines struct {
+	// deadline, unless zero, is the last ledger time at which the payment's transaction may take positions.
+	deadline protocol.Time
+	// maxReserveUntil is set for an instant payment, whose reservation gets its deadline when it is signed.
+	maxReserveUntil protocol.Time
+	// isDeadlineDistant is set if deadline followed the expiry of a transaction at the admission.
+	isDeadlineDistant bool
 }
 
 // admission is what the payments that one request started have in common.
@@ -82,6 +91,7 @@ func (p *payment) getOutcome() finality.Outcome {
 // payer follows each payment from its admission to its outcome.
 type payer struct {
 	ledger   *client.Client
+	head     *ledgerhead.Cache
 	keyring  *customerdata.Keyring
 	finder   *lookup.Finder
 	config   *Config
@@ -95,7 +105,6 @@ type payer struct {
 	// openGroupCount counts the groups that are being sent.
 	openGroupCount atomic.Int64
 	barrier        readBarrier
-	roundInterval  roundIntervalCache
 	endingReads    pending.WorkQueue
 
 	mutex sync.Mutex
@@ -111,7 +120,7 @@ type payer struct {
 
 func newPayer(lifetime context.Context, stop context.CancelFunc, c *Connector) *payer {
 	p := &payer{
-		ledger: c.ledger, keyring: c.keyring, config: &c.config, budget: &c.budget, auditLog: c.auditLog, finder: c.finder,
+		ledger: c.ledger, head: c.head, keyring: c.keyring, config: &c.config, budget: &c.budget, auditLog: c.auditLog, finder: c.finder,
 		open: make(map[protocol.TransferID]*payment), openDebits: make(map[protocol.AccountID]client.Total), outcomeQueue: outcomeQueue{maxWorkerCount: runtime.GOMAXPROCS(0)},
 		auditedStarts: make(map[protocol.TransferID]bool),
 	}
@@ -228,8 +237,7 @@ func (p *payer) openPayment(admitted *admission, in *instruction) *payment {
 		// Another connector may settle the content of in first, or may have done so.
 		return newFinishedPayment(finality.NewFailure(finality.CodeKeyInUse, "a payment with the same key and other content is in progress"))
 	}
-	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, deadline: in.deadline, admission: admitted, done: make(chan struct{})}
-	opened.isDeadlineDistant = in.deadline != 0 && int64(in.deadline) > time.Now().Add(p.config.Client.Expiry).UnixMilli()
+	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, paymentDeadlines: in.paymentDeadlines, admission: admitted, done: make(chan struct{})}
 	p.open[in.transfer.ID], in.hasOpenedPayment = opened, true
 	p.addOpenDebit(in.transfer.Debit, in.transfer.Amount)
 	return opened

@@ -120,3 +120,22 @@ func TestConnectorWithoutAPaymentKeyOnlyReads(t *testing.T) {
 		reader.requireResponse("/v1/payments/"+formatUETR(1), "", http.StatusServiceUnavailable, "only reads")
 	})
 }
+
+func TestConnectorWithoutAPaymentKeyAnswersEveryDecidedRetry(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		config := f.buildClientConfig(0, 0)
+		config.Signer = nil
+		payer, reader, group := f.newConnector(0), f.newConnectorWith(config), f.newConnector(1).buildApprovedGroup("deal", time.Hour)
+		reader.requireResponse("/v1/groups", group, http.StatusForbidden, "only reads")
+		settled := payer.requireResponse("/v1/groups", group, http.StatusOK).Body.String()
+		reader.requireResponse("/v1/groups", group, http.StatusOK, settled)
+		reader.requireResponse("/v1/groups", editMessage(group, `"amount": "10"`, `"amount": "12"`), http.StatusForbidden, "only reads")
+
+		message := buildCreditTransfer(buildTransaction(1, "1000001"))
+		payer.requireStatuses(message, "RJCT AM04")
+		reader.requireStatuses(message, "PDNG NARR")
+		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
+		payer.requireStatusesAt("/v1/iso20022?resubmission=1", message, "ACSC")
+		reader.requireStatuses(message, "ACSC")
+	})
+}

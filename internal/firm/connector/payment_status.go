@@ -2,6 +2,7 @@ package connector
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/tokens"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -36,18 +38,32 @@ func (c *Connector) findPaymentByKey(call *call, key string) (found *lookup.Paym
 		}
 		return found, false, nil
 	}
+	found, err = c.findMessageByKey(ctx, call.token, key)
+	return found, found != nil, err
+}
+
+// findMessageByKey returns the latest attempt of the message with key as its TxId or RtrId, or nil.
+func (c *Connector) findMessageByKey(ctx context.Context, caller *tokens.Token, key string) (*lookup.Payment, error) {
 	if c.config.RoutingTableFile == "" {
-		return nil, false, nil // A firm without a routing table must not pay for an index of messages.
+		return nil, nil // A firm without a routing table must not pay for an index of messages.
 	}
-	switch matches, err := c.finder.FindMessages(ctx, call.token, key); {
+	switch matches, err := c.finder.FindMessages(ctx, caller, key); {
 	case errors.Is(err, lookup.ErrAmbiguous) || len(matches) > 1:
-		return nil, false, problems.New(client.CodeInvalidRequest, "several payments have the TxId or RtrId %q; ask for one by its UETR", key)
+		return nil, problems.New(client.CodeInvalidRequest, "several payments have the TxId or RtrId %q; ask for one by its UETR", key)
 	case err != nil:
-		return nil, false, problems.ConvertLedgerError(err)
+		return nil, problems.ConvertLedgerError(err)
 	case len(matches) == 1:
-		return matches[0], true, nil
+		return matches[0], nil
 	}
-	return nil, false, nil
+	return nil, nil
+}
+
+// nestMessageResponse returns the response for a key that only a message has. A JSON payment with that key is another payment, which the caller may have sent.
+func (c *Connector) nestMessageResponse(message PaymentResponse) PaymentResponse {
+	key := message.IdempotencyKey
+	response := newPaymentResponse(key, c.ids.DeriveTransferID(key), finality.NewFailure(finality.CodeUnknownKey, "no JSON payment with this key has a position; message is the outcome of the message with this TxId or RtrId"))
+	response.Message = &message
+	return response
 }
 
 func (c *Connector) getPayment(call *call) error {
@@ -56,6 +72,7 @@ func (c *Connector) getPayment(call *call) error {
 		return call.parameterErr
 	}
 	call.usePool(c.pools.keys)
+	minHeight := c.ledger.MinHeight() // Other requests raise it during the lookup.
 	found, isOtherKey, err := c.findPaymentByKey(call, key)
 	for found != nil && c.waitForChange(call, found, waitEnd) {
 		if err := call.confirmToken(); err != nil {
@@ -73,14 +90,11 @@ func (c *Connector) getPayment(call *call) error {
 		return err
 	}
 	if found == nil {
-		return problems.New(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; send the same request again for a final outcome", c.ledger.MinHeight())
+		return problems.New(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; send the same request again for a final outcome", minHeight)
 	}
 	response := newPaymentResponse(key, found.Key.ID, found.GetOutcome())
 	if isOtherKey {
-		// A JSON payment with this key is another payment, which the caller may have sent.
-		message := response
-		response = newPaymentResponse(key, c.ids.DeriveTransferID(key), finality.NewFailure(finality.CodeUnknownKey, "no JSON payment with this key has a position; message is the outcome of the message with this TxId or RtrId"))
-		response.Message = &message
+		response = c.nestMessageResponse(response)
 	}
 	call.writeJSON(http.StatusOK, client.MediaTypeJSON, response)
 	return nil

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 
@@ -64,15 +65,24 @@ func (c *Connector) cancelPayment(call *call) error {
 	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
 	record, err := c.payer.readConfirmingAbsence(ctx, func() (*client.TransferRecord, error) {
+		minHeight := c.ledger.MinHeight() // Other requests raise it during the lookup.
 		record, err := c.finder.LookUpPayment(ctx, call.token, nil, id)
 		if err != nil {
 			return nil, problems.ConvertLedgerError(err)
 		} else if record == nil {
-			return nil, problems.New(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment; "+
-				"a message without a UETR needs its transfer_id from /v1/queue", c.ledger.MinHeight())
+			return nil, problems.New(client.CodeNotFound, "the key has no position up to height %d, but another connector or validator may still hold its payment", minHeight)
 		}
 		return record, nil
 	})
+	isOtherKey := client.GetCode(err) == client.CodeNotFound
+	if isOtherKey {
+		found, searchErr := c.findMessageByKey(ctx, call.token, key)
+		if found == nil {
+			return cmp.Or(searchErr, err)
+		}
+		id = found.Key.ID
+		record, err = c.readStartRecord(ctx, found)
+	}
 	if err == nil && record.Result == protocol.ResultInsufficientFunds {
 		id, record, err = c.readLatestStart(call, record)
 	}
@@ -93,7 +103,11 @@ func (c *Connector) cancelPayment(call *call) error {
 		started = payments[0]
 	}
 	c.respondAfterOutcome(call, started, wait, func(result finality.Outcome) (int, string, []byte) {
-		return result.GetHTTPStatus(), client.MediaTypeJSON, encodeJSON(newPaymentResponse(key, id, result))
+		response := newPaymentResponse(key, id, result)
+		if isOtherKey {
+			response = c.nestMessageResponse(response)
+		}
+		return result.GetHTTPStatus(), client.MediaTypeJSON, encodeJSON(response)
 	})
 	return nil
 }
@@ -106,15 +120,25 @@ func (c *Connector) readLatestStart(call *call, rejected *client.TransferRecord)
 	ctx, cancel := call.newContext(lookup.ReadTimeout)
 	defer cancel()
 	latest, err := c.finder.ReadCurrentPayment(ctx, call.token, nil, protocol.TransferKey{Firm: c.firm, ID: rejected.ID})
-	if err == nil && latest == nil {
-		return rejected.ID, rejected, nil
-	} else if err == nil && latest.Start != nil {
-		latest.Record, err = c.finder.Tracker.ReadStart(ctx, latest.Key)
-	}
 	if err != nil {
 		return rejected.ID, nil, problems.ConvertLedgerError(err)
+	} else if latest == nil {
+		return rejected.ID, rejected, nil
 	}
-	return latest.Key.ID, latest.Record, nil
+	record, err := c.readStartRecord(ctx, latest)
+	return latest.Key.ID, record, err
+}
+
+// readStartRecord returns the record of found without any ending.
+func (c *Connector) readStartRecord(ctx context.Context, found *lookup.Payment) (*client.TransferRecord, error) {
+	if found.Start == nil {
+		return found.Record, nil
+	}
+	record, err := c.finder.Tracker.ReadStart(ctx, found.Key)
+	if err != nil {
+		return nil, problems.ConvertLedgerError(err)
+	}
+	return record, nil
 }
 
 // parseQueueTerms reads the parameters with which a message's payments may wait for funds.

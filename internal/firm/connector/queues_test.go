@@ -164,3 +164,30 @@ func TestMessageWaitsInTheQueueOnlyOnRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestQueuedMessageIsCancelledByItsTransactionID(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, target := f.newConnector(0), "/v1/iso20022?queue_until="+time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+		message := buildCreditTransfer(buildTransactionWithoutUETR(1, "2000000"), editMessage(buildTransaction(2, "2000000"), "<UETR>", "<TxId>T2</TxId><UETR>"))
+		payer.requireStatusesAt(target, message, "ACSP, ACSP")
+		for _, key := range []string{"T1", "T2", "T1"} {
+			response := decodeJSON[PaymentResponse](payer.requireResponse("/v1/payments/"+key+"/cancel", "{}", http.StatusOK, "unknown_key"))
+			if response.Status != "pending" || response.Message.Status != "cancelled" {
+				f.Errorf("the cancellation of %s gives %+v, expected cancelled only in its message", key, response)
+			}
+		}
+		payer.requireResponse("/v1/payments/T3/cancel", "{}", http.StatusNotFound)
+		payer.requireStatuses(message, "RJCT DS02, RJCT DS02")
+	})
+}
+
+func TestMessageWhoseQueueUntilHasPassedGetsAFinalStatus(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		payer, message := f.newConnector(0), buildCreditTransfer(buildTransaction(1, "5"))
+		target := "/v1/iso20022?queue_until=" + time.Now().Add(3*time.Second).UTC().Format(time.RFC3339)
+		payer.requireStatusesAt(target, message, "PDNG TM01")
+		time.Sleep(4 * time.Second)
+		payer.requireStatusesAt(target, message, "RJCT TM01")
+		payer.requireStatuses(message, "RJCT TM01")
+	})
+}

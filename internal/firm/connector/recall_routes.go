@@ -46,13 +46,11 @@ func (c *Connector) sendRecallDocument(call *call, message *iso20022.Message, re
 		return problem
 	case call.resubmission != 0:
 		return problems.New(client.CodeInvalidRequest, "the message is a %s, which takes no resubmission", message.Kind)
-	case message.Envelope.IsCopy:
-		return problems.New(client.CodeInvalidRequest, "the message is a copy of a %s, which is not sent", message.Kind)
 	}
 	instructions, statuses := make([]*instruction, len(message.Transactions)), make([]iso20022.TransactionStatus, len(message.Transactions))
 	_ = c.finder.ForEachWithTimeout(call.request.Context(), len(instructions), func(ctx context.Context, index int) error {
 		transaction := message.Transactions[index]
-		instructions[index], statuses[index] = convertDraft(c.newRecallConverter(call).ConvertTransaction(ctx, transaction, index)), transaction.NewStatus()
+		instructions[index], statuses[index] = convertDraft(c.newRecallConverter(call).ConvertTransaction(ctx, transaction, index, message.Envelope.IsCopy)), transaction.NewStatus()
 		return nil
 	})
 	numbersByID := make(map[protocol.TransferID]int)
@@ -62,13 +60,20 @@ func (c *Connector) sendRecallDocument(call *call, message *iso20022.Message, re
 			return fault.writeResponse(call, report)
 		}
 		numbersByID[in.transfer.ID] = index + 1
+		if in.refusal == nil && in.denial == nil {
+			if err := c.checkHeaderRecipient(message, in.transfer.Credit.Firm()); err != nil {
+				return err
+			}
+		}
 	}
 	payments, err := c.startInstructions(call, instructions)
 	if err != nil {
 		return err
 	}
 	for index, result := range call.waitForOutcomes(payments, wait) {
-		recalls.ApplyOutcome(&statuses[index], result)
+		if recalls.ApplyOutcome(&statuses[index], result); message.Envelope.IsCopy && result == *instructions[index].refusal {
+			statuses[index].Code = "" // PDNG would ask for the copy again.
+		}
 	}
 	call.writeBody(http.StatusOK, mediaTypeXML, report.EncodeStatuses(newRandomHeader(), statuses))
 	return nil

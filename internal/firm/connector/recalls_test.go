@@ -211,7 +211,9 @@ func TestBadRecallGetsItsCause(t *testing.T) {
 		payer.requireResponse("/v1/recalls", addFields(valid, `"type": "refused", "payer_firm": 65535`), http.StatusServiceUnavailable, "firm 65535 has made no payment")
 		payer.requireResponse("/v1/recalls?direction=up", "", http.StatusBadRequest, "direction")
 		copied := editMessage(buildEnvelope("<CpyDplct>COPY</CpyDplct>", request), "pacs.008.001.09", "camt.056.001.09")
-		payer.requireResponse("/v1/iso20022", copied, http.StatusBadRequest, "is a copy")
+		if body := payer.requireResponse("/v1/iso20022", copied, http.StatusOK, "is a copy").Body.String(); strings.Contains(body, "<TxSts>") {
+			f.Errorf("the copy of an unsent recall got %s, expected no TxSts", body)
+		}
 		payee.requireRecalls("")
 		const federalEnvelope = "<FedNowIncoming><FedNowIncomingMessage><FedNow%s>%s</FedNow%[1]s></FedNowIncomingMessage></FedNowIncoming>"
 		payer.requireResponse("/v1/iso20022", fmt.Sprintf(federalEnvelope, "PaymentReturn", request), http.StatusBadRequest, "FedNowPaymentReturn")

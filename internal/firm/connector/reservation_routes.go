@@ -124,12 +124,13 @@ func (c *Connector) readNamedReservation(ctx context.Context, call *call) (*clie
 	if err != nil || key.ID.UnmarshalText([]byte(idText)) != nil {
 		return nil, problems.New(client.CodeInvalidRequest, "payer_firm is %.20q and transfer_id %.40q, expected a firm's number and a UUID", payerText, idText)
 	}
+	minHeight := c.ledger.MinHeight()
 	record, err := c.finder.Tracker.ReadStart(ctx, key)
 	// A validator hides every transfer of another firm that has neither paid this one nor reserved for it.
 	if code := client.GetCode(err); err != nil && code != client.CodeForbidden && code != client.CodeNotFound {
 		return nil, problems.ConvertLedgerError(err)
 	} else if err != nil || record.Status != client.StatusReserved || record.Transfer.Credit.Firm() != c.firm {
-		return nil, problems.New(client.CodeNotFound, "up to height %d, firm %d has made no reservation %s for this firm", c.ledger.MinHeight(), key.Firm, key.ID)
+		return nil, problems.New(client.CodeNotFound, "up to height %d, firm %d has made no reservation %s for this firm", minHeight, key.Firm, key.ID)
 	}
 	return record, nil
 }

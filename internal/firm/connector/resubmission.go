@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -32,6 +33,16 @@ func (c *Connector) resolveResubmission(ctx context.Context, in *instruction, nu
 	return nil
 }
 
+// startTransactions is startInstructions, and returns what the markers of a resubmission have left of wait.
+func (c *Connector) startTransactions(call *call, instructions []*instruction, wait time.Duration) ([]*payment, time.Duration, error) {
+	startTime := time.Now()
+	payments, err := c.startInstructions(call, instructions)
+	if call.resubmission != 0 {
+		wait = max(wait-time.Since(startTime), 0)
+	}
+	return payments, wait, err
+}
+
 // commitResubmissions sends the payments of admitted only if their markers get positions while the request with ctx is
 // open. After the request's answer, every connector therefore finds the marker, or else nothing is signed.
 func (p *payer) commitResubmissions(ctx context.Context, admitted *admission) {
@@ -51,13 +62,7 @@ func (p *payer) certifyResubmissionMarkers(ctx context.Context, ids []protocol.T
 	if err != nil {
 		return err
 	}
-	statusContext, cancel := context.WithTimeout(ctx, lookup.ReadTimeout)
-	defer cancel()
-	status, err := p.ledger.GetStatus(statusContext)
-	if err != nil {
-		return err
-	}
-	return p.certifyMarkers(ctx, ids, timeout, max(protocol.Time(time.Now().UnixMilli()), status.LedgerTime)+protocol.Time(timeout.Milliseconds()))
+	return p.certifyMarkers(ctx, ids, timeout, protocol.Time(p.head.GetCached().GetTime().Add(timeout).UnixMilli()))
 }
 
 // confirmRejections must precede the read that reports a rejection for insufficient funds as a message's status.
@@ -91,15 +96,20 @@ func (c *Connector) applyLatestAttempts(ctx context.Context, paid *submission) {
 	}
 	allocation := &memory.Allocation{Budget: &c.budget, Percent: memory.RequestPercent}
 	defer allocation.Release()
-	confirmErr := allocation.Resize(memory.LookupBytes)
-	if confirmErr == nil {
+	memoryErr := allocation.Resize(memory.LookupBytes)
+	confirmErr := memoryErr
+	if memoryErr == nil {
 		confirmErr = c.confirmRejections(ctx)
 	}
 	_ = c.finder.ForEachWithTimeout(ctx, len(rejected), func(ctx context.Context, index int) error {
-		submitted, err := rejected[index], confirmErr
+		submitted, err := rejected[index], memoryErr
 		var latest *lookup.Payment
 		if err == nil {
 			latest, err = c.finder.ReadLatestAttempt(ctx, nil, nil, protocol.TransferKey{Firm: c.firm, ID: submitted.firstID})
+		}
+		// Only a rejection that a later attempt may follow needs the confirmation.
+		if latest == nil || latest.Record.Result == protocol.ResultInsufficientFunds {
+			err = cmp.Or(confirmErr, err)
 		}
 		if err != nil {
 			submitted.result = finality.NewFailure(client.CodeUnavailable, "%v", err)

@@ -70,3 +70,16 @@ func TestReferenceOfAnotherClearingSystemMayLookLikeAPosition(t *testing.T) {
 		f.requireReceivedAmounts(700, -500)
 	})
 }
+
+func TestMarkerOfAResubmissionCountsAgainstItsWait(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInstantPayments(1)
+		payer, message := f.newConnector(0), buildCreditTransfer(buildInstantTransaction(1, "1000001"))
+		payer.requireStatuses(message, "RJCT AM04")
+		payer.requireResponse("/v1/payments", buildPayment("funds", "F0-0", "1"), http.StatusOK)
+		startTime := time.Now()
+		if payer.requireStatusesAt("/v1/iso20022?resubmission=1&wait_ms=6000", message, "PDNG"); time.Since(startTime) > 6100*time.Millisecond {
+			f.Errorf("the response took %s, expected wait_ms=6000", time.Since(startTime))
+		}
+	})
+}

@@ -40,7 +40,7 @@ func (c *Connector) readOriginal(ctx context.Context, returned *original) (*clie
 
 // resolveReturn makes in.transfer the return of in.original, sets in.denial, or returns why it cannot.
 func (c *Connector) resolveReturn(ctx context.Context, caller *tokens.Token, in *instruction) *finality.Outcome {
-	key := in.original.key
+	key, minHeight := in.original.key, c.ledger.MinHeight()
 	record, err := c.readOriginal(ctx, in.original)
 	// A validator hides every transfer of another firm that has not paid this one.
 	if err != nil && client.GetCode(err) != client.CodeForbidden {
@@ -48,7 +48,7 @@ func (c *Connector) resolveReturn(ctx context.Context, caller *tokens.Token, in 
 	}
 	// The original may settle later, or in a block that this validator lacks. A payee must not learn of a rejected one.
 	if record == nil || record.Status != client.StatusSettled || record.Transfer == nil || record.Transfer.Credit.Firm() != c.firm || pending.SettlesStart(record.Transfer) && record.Transfer.GetPaymentKey() != key {
-		return new(finality.NewFailure(finality.CodeUnknownOriginal, "up to height %d, firm %d has made no payment %s to this firm", c.ledger.MinHeight(), key.Firm, key.ID))
+		return new(finality.NewFailure(finality.CodeUnknownOriginal, "up to height %d, firm %d has made no payment %s to this firm", minHeight, key.Firm, key.ID))
 	}
 	if problem := caller.CheckOriginal(record.Transfer); problem != nil {
 		in.denial = problem

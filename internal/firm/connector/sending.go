@@ -9,7 +9,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
-	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/instant"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -101,7 +101,7 @@ func (p *payer) holdPayments(admitted *admission, payments []*payment, earlierID
 
 // finishIfDecided gives unsent the final outcome that the ledger has for its key, and reports whether there is one.
 func (p *payer) finishIfDecided(ctx context.Context, unsent *payment) bool {
-	ctx, cancel := context.WithTimeout(ctx, lookup.ReadTimeout)
+	ctx, cancel := p.finder.NewReadContext(ctx, 1)
 	defer cancel()
 	result, isFound := p.readFirstOutcome(ctx, unsent.transfer.ID, unsent.fingerprint)
 	if !isFound || result.Status == client.StatusPending {
@@ -136,8 +136,19 @@ func countOwnPayments(admitted *admission, sequence []*payment) int {
 // sendFunc is client.Client.SendAll or SendInOrder.
 type sendFunc func(context.Context, []protocol.Transfer, func(int, client.Outcome)) ([]client.Outcome, error)
 
+// renewInstantDeadlines must precede the signing of payments, so that no wait in this connector takes a payee's time to answer.
+func (p *payer) renewInstantDeadlines(payments []*payment) {
+	for _, next := range payments {
+		if next.maxReserveUntil != 0 {
+			head := p.head.GetCached()
+			next.transfer.ReserveUntil = instant.ComputeDeadline(next.maxReserveUntil, head.GetTime(), head.RoundInterval)
+		}
+	}
+}
+
 // sendPayments returns once all of payments are finished.
 func (p *payer) sendPayments(payments []*payment, send sendFunc) {
+	p.renewInstantDeadlines(payments)
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	var bundled, signed []*payment

@@ -64,7 +64,7 @@ func countSharingPayments(sequence []*payment) int {
 
 // sendSequence sends one request's payments from one account, so that they get the results of their order.
 func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
-	if countSharingPayments(sequence) < len(sequence) {
+	if countSharingPayments(sequence) < len(sequence) && !p.finder.IsInOutage() {
 		sequence = p.finishDecidedPayments(admitted, sequence)
 	}
 	// skippedAmount sums the payments that are pending for a cause of their own. The rest proceeds while the funds cover those too.
@@ -72,13 +72,16 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 	var skippedID protocol.TransferID
 	for len(sequence) > 0 {
 		count := 1
-		if own := sequence[:countOwnPayments(admitted, sequence)]; len(own) > 0 {
-			if count = p.sendPrefix(admitted, sequence, len(own), skippedAmount); count == 0 && p.finishIfDecided(p.lifetime, own[0]) {
-				sequence = sequence[1:] // The balance already reflects it.
-				continue
-			} else if count == 0 {
+		if sequence[0].admission == admitted {
+			if sendable := p.listSendablePayments(admitted, sequence, skippedAmount); len(sendable) > 0 {
+				sentCount := p.sendPrefix(sendable, func() int { return p.countFundedPayments(admitted, sequence, sendable, skippedAmount) })
+				count = slices.Index(sequence, sendable[sentCount-1]) + 1
+			} else if !p.finishIfDecided(p.lifetime, sequence[0]) {
 				p.holdPayments(admitted, sequence, skippedID)
 				return
+			} else {
+				sequence = sequence[1:] // The balance already reflects it.
+				continue
 			}
 		}
 		for _, sent := range sequence[:count] {
@@ -131,26 +134,49 @@ func (p *payer) finishDecidedPayments(admitted *admission, sequence []*payment) 
 	return slices.DeleteFunc(undecided, func(next *payment) bool { return next == nil })
 }
 
-// sendPrefix sends as many of the first maxCount payments of sequence as keep their order, and returns that number once they are finished.
-// It is 0 only if skippedAmount is not, because an earlier payment without an outcome keeps its funds.
-func (p *payer) sendPrefix(admitted *admission, sequence []*payment, maxCount int, skippedAmount client.Total) int {
-	prefix := sequence[:maxCount]
-	countFunded := func() int {
-		transfers := make([]*protocol.Transfer, len(prefix))
-		for index := range transfers {
-			transfers[index] = &prefix[index].transfer
+// isSkipped reports whether an element of admission.payments is pending for a cause of its own, and has no attempt to wait for.
+func (p *payment) isSkipped() bool {
+	return p.admission == nil && p.outcome.Code != client.CodeUnavailable
+}
+
+// listSendablePayments returns the first payments of sequence that admitted started and that need no earlier outcome. One that follows a
+// skipped payment, or skippedAmount, needs the funds for those too, because an earlier payment without an outcome keeps its funds.
+func (p *payer) listSendablePayments(admitted *admission, sequence []*payment, skippedAmount client.Total) []*payment {
+	candidateCount, unconditionalCount := 0, 0
+	for index, next := range sequence {
+		if next.admission == admitted {
+			candidateCount = index + 1
+		} else if !next.isSkipped() {
+			break
 		}
-		return ordering.CountFundedTransfers(transfers, p.readUncommittedFunds(admitted, sequence, skippedAmount))
 	}
-	if skippedAmount.Int().Sign() != 0 {
-		prefix = prefix[:countFunded()]
+	if skippedAmount.Int().Sign() == 0 {
+		unconditionalCount = countOwnPayments(admitted, sequence)
 	}
-	count, send := countSharingPayments(prefix), sendFunc(p.ledger.SendInOrder)
-	if count < len(prefix) {
-		// After an error, one transaction keeps the order too.
-		if status, err := p.readStatus(); err == nil && status.ProtocolVersion.Rules().AllowsPredecessors {
-			if chain, chainedCount := p.buildChain(prefix, time.Duration(status.RoundIntervalMillis)*time.Millisecond); chain != nil {
-				p.followPayments(prefix[:chainedCount], chain.Submit)
+	if candidateCount > unconditionalCount {
+		candidateCount = max(unconditionalCount, p.countFundedPayments(admitted, sequence, sequence[:candidateCount], skippedAmount))
+	}
+	return slices.DeleteFunc(slices.Clone(sequence[:candidateCount]), func(next *payment) bool { return next.admission != admitted })
+}
+
+// countFundedPayments is ordering.CountFundedTransfers for candidates, with the funds of readUncommittedFunds.
+func (p *payer) countFundedPayments(admitted *admission, sequence, candidates []*payment, skippedAmount client.Total) int {
+	transfers := make([]*protocol.Transfer, len(candidates))
+	for index := range transfers {
+		transfers[index] = &candidates[index].transfer
+	}
+	return ordering.CountFundedTransfers(transfers, p.readUncommittedFunds(admitted, sequence, skippedAmount))
+}
+
+// sendPrefix sends as many of payments as keep their order, at least one, and returns that number once they are finished. countFunded
+// returns the length of their prefix that the funds cover.
+func (p *payer) sendPrefix(payments []*payment, countFunded func() int) int {
+	count, send := countSharingPayments(payments), sendFunc(p.ledger.SendInOrder)
+	// Without the reads that several transactions need, one keeps the order too.
+	if count < len(payments) && !p.finder.IsInOutage() {
+		if head, err := p.head.Read(p.lifetime); err == nil && head.Version.Rules().AllowsPredecessors {
+			if chain, chainedCount := p.buildChain(payments, head.RoundInterval); chain != nil {
+				p.followPayments(payments[:chainedCount], chain.Submit)
 				return chainedCount
 			}
 		} else if err == nil {
@@ -160,19 +186,14 @@ func (p *payer) sendPrefix(admitted *admission, sequence []*payment, maxCount in
 			}
 		}
 	}
-	p.sendPayments(prefix[:count], send)
+	p.sendPayments(payments[:count], send)
 	return count
-}
-
-func (p *payer) readStatus() (*client.Status, error) {
-	ctx, cancel := context.WithTimeout(p.lifetime, lookup.ReadTimeout)
-	defer cancel()
-	return p.ledger.GetStatus(ctx)
 }
 
 // buildChain returns the chain of the first paymentCount payments of sequence, which end before any that cannot be signed. It is nil if
 // that leaves one transaction or none, or if the ledger cannot be read.
 func (p *payer) buildChain(sequence []*payment, roundInterval time.Duration) (_ *ordering.Chain, paymentCount int) {
+	p.renewInstantDeadlines(sequence)
 	var groups [][]*payment
 	for len(sequence) > 0 {
 		count := countSharingPayments(sequence)

@@ -140,6 +140,7 @@ func listMatrixCases(subjects []*matrixSubject) (cases []matrixCase) {
 		addCase("TxId", fmt.Sprintf("%s<OrgnlTxId>T%d</OrgnlTxId>", group, subject.number), false)
 		addCase("EndToEndId", fmt.Sprintf("%s<OrgnlEndToEndId>E%d</OrgnlEndToEndId>", group, subject.number), false)
 		addCase("InstrId", fmt.Sprintf("%s<OrgnlInstrId>I%d</OrgnlInstrId>", group, subject.number), false)
+		addCase("UETR without a message type", uetr, true)
 		if subject.isSettled() {
 			addCase("position", "<OrgnlClrSysRef>"+subject.position+"</OrgnlClrSysRef>", true)
 		}

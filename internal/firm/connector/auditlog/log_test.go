@@ -111,3 +111,15 @@ func TestTotalSurvivesPowerLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAPaymentThatMayMoveMoneyKeepsACharge(t *testing.T) {
+	log, message := require.Value(Open(memfs.New(), "/audit")), buildRecord(1, 0)
+	message.Kind, message.Currency = protocol.TransferMessage, protocol.NoCurrency
+	if _, err := log.Accept([]Record{message}, nil); err != nil {
+		t.Fatalf("%+v", err)
+	}
+	log.Finish(message.Key, Outcome{Status: client.StatusDelivered, Position: protocol.Position{Height: 6}})
+	if count := len(log.totals.openCharges); count != 0 {
+		t.Errorf("%d charges are open after a delivered message, expected 0", count)
+	}
+}

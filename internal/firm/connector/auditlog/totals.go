@@ -102,7 +102,7 @@ func (t *totals) shouldRelease(key Key, outcome *Outcome) bool {
 func (t *totals) applyRecord(record *Record) {
 	open, isOpen := t.openCharges[record.Key]
 	switch {
-	case record.Kind.IsSignedEnding(): // It spends none of the firm's money.
+	case record.Kind.IsSignedEnding(), record.Kind == protocol.TransferMessage: // It spends none of the firm's money.
 	case record.Event == EventAccepted && isOpen:
 		open.isRetried = true
 		t.openCharges[record.Key] = open

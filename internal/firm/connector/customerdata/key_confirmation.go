@@ -3,10 +3,8 @@ package customerdata
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -25,20 +23,6 @@ var (
 	errModeChanged = errors.New("a --fallback-node shows that the payee has started or stopped answering instant payments, which only a --node can confirm")
 )
 
-// newFallbackReaders returns a client for each of config.FallbackURLs.
-func newFallbackReaders(config client.Config) (readers []*client.Client, _ error) {
-	for _, url := range config.FallbackURLs {
-		single := config
-		single.URLs, single.FallbackURLs, single.ReadAttempts = []string{url}, nil, 1
-		reader, err := client.New(single)
-		if err != nil {
-			return nil, err
-		}
-		readers = append(readers, reader)
-	}
-	return readers, nil
-}
-
 // ConfirmKeys asks the fallbacks, while the firm's own validators do not answer. Another firm's validator is not
 // believed about a change. So a firm's key, and whether it answers instant payments, stay in use only while one fallback answers and none shows another value.
 func (k *Keyring) ConfirmKeys(ctx context.Context) {
@@ -51,13 +35,10 @@ func (k *Keyring) ConfirmKeys(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	startTime, minHeight, registries := time.Now(), k.ledger.MinHeight(), make([]*client.Registry, len(k.fallbacks))
-	var readers sync.WaitGroup
-	for index, fallback := range k.fallbacks {
-		readers.Go(func() { registries[index], _ = fallback.GetRegistry(ctx) }) // A failure confirms nothing.
-	}
-	readers.Wait()
+	startTime, minHeight := time.Now(), k.ledger.MinHeight()
+	registries := k.fallbacks.ReadRegistries(ctx)
 	isConfirmed, isReplaced, hasModeChanged := false, make(map[protocol.FirmID]bool), make(map[protocol.FirmID]bool)
+	var ownKeys []protocol.FirmKey
 	for _, registry := range registries {
 		if registry == nil || registry.Height < trustedHeight {
 			continue
@@ -66,12 +47,16 @@ func (k *Keyring) ConfirmKeys(ctx context.Context) {
 		for _, firm := range registry.Firms {
 			isReplaced[firm.ID] = isReplaced[firm.ID] || firm.EncryptionKey != trustedKeys[firm.ID]
 			hasModeChanged[firm.ID] = hasModeChanged[firm.ID] || firm.AnswersInstantPayments != isInstantPayee[firm.ID]
+			if firm.ID == k.firm {
+				ownKeys = append(ownKeys, firm.Keys...)
+			}
 		}
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if isConfirmed && k.confirmationTime.Before(startTime) {
 		k.confirmationTime, k.isReplaced, k.hasModeChanged = startTime, isReplaced, hasModeChanged
+		k.confirmedKeys = ownKeys
 		k.expireSealers(startTime, false)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/envelope"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/fallbacks"
 	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -39,7 +40,7 @@ type Keyring struct {
 	network      protocol.Network
 	keyDirectory string
 	refreshes    singleflight.Group
-	fallbacks    []*client.Client
+	fallbacks    fallbacks.Set
 	// lifetime ends the refresh that requests share.
 	lifetime context.Context
 
@@ -60,20 +61,15 @@ type Keyring struct {
 	// set for the firms whose keys differed in it from publishedKeys, and hasModeChanged for those that differed from isInstantPayee.
 	confirmationTime           time.Time
 	isReplaced, hasModeChanged map[protocol.FirmID]bool
+	// confirmedKeys has the keys of the connector's firm that any validator listed in that read.
+	confirmedKeys []protocol.FirmKey
 }
 
 // NewKeyring returns the keyring of the firm of config, whose private keys are in keyDirectory. ledger has config too.
-func NewKeyring(lifetime context.Context, ledger *client.Client, config client.Config, keyDirectory string) (*Keyring, error) {
-	fallbacks, err := newFallbackReaders(config)
+func NewKeyring(lifetime context.Context, ledger *client.Client, fallbackSet fallbacks.Set, config client.Config, keyDirectory string) *Keyring {
 	return &Keyring{
-		ledger: ledger, firm: config.Firm, network: config.Network, keyDirectory: keyDirectory, lifetime: lifetime, fallbacks: fallbacks,
+		ledger: ledger, firm: config.Firm, network: config.Network, keyDirectory: keyDirectory, lifetime: lifetime, fallbacks: fallbackSet,
 		loadedKeys: make(map[protocol.PublicKey]bool), sealersByPayee: make(map[protocol.FirmID]*envelope.Sealer),
-	}, err
-}
-
-func (k *Keyring) Close() {
-	for _, fallback := range k.fallbacks {
-		fallback.Close()
 	}
 }
 
@@ -122,6 +118,7 @@ func (k *Keyring) loadPublishedKeys(ctx context.Context) error {
 	k.expireSealers(startTime, !maps.Equal(k.publishedKeys, publishedKeys))
 	k.publishedKeys, k.firms, k.refreshTime, k.registryHeight = publishedKeys, firms, startTime, registry.Height
 	k.confirmationTime, k.isReplaced, k.hasModeChanged, k.ownFirm, k.isInstantPayee = startTime, nil, nil, ownFirm, isInstantPayee
+	k.confirmedKeys = ownFirm.Keys
 	return nil
 }
 
@@ -178,11 +175,11 @@ func (k *Keyring) IsFirmSuspended(ctx context.Context) (bool, error) {
 	}
 }
 
-// LacksFirmKey reports whether the registry has been read, and then did not list key for the connector's firm.
+// LacksFirmKey reports whether the registry has been read, and the latest read, which may be at the fallbacks, did not list key for the connector's firm.
 func (k *Keyring) LacksFirmKey(key protocol.FirmKey) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.publishedKeys != nil && !slices.Contains(k.ownFirm.Keys, key)
+	return k.publishedKeys != nil && !slices.Contains(k.confirmedKeys, key)
 }
 
 // ListFirms returns all firms of the registry as it was last read.

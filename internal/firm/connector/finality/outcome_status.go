@@ -69,3 +69,8 @@ func NewOutageReason(format string, arguments ...any) *iso20022.Reason {
 	reason.IsOutage = true
 	return reason
 }
+
+// NewCopyReason is the reason of a copy whose original has no position.
+func NewCopyReason() *iso20022.Reason {
+	return iso20022.NewTemporaryReason(iso20022.ReasonNarrative, "the message is a copy, which has no effect, and the ledger does not have its original")
+}

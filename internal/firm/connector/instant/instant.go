@@ -16,16 +16,18 @@ import (
 const (
 	// answerTimeout is the payee's time besides the rounds of the reservation and of its answer.
 	answerTimeout = 10 * time.Second
-	// maxDuration exceeds the duration of an instant payment at every round interval, with a difference between the firms' clocks.
+	// maxDuration exceeds the duration of an instant payment at every round interval, with the error of a connector's estimate of ledger time.
 	maxDuration = 5 * time.Minute
 )
 
-// Reserve returns the reservation of payment. messageDeadline, unless 0, bounds its deadline.
-func Reserve(payment protocol.Transfer, messageDeadline protocol.Time, now time.Time, roundInterval time.Duration) (protocol.Transfer, *iso20022.Reason) {
-	deadline := protocol.Time(now.Add(answerTimeout + 2*roundInterval).UnixMilli())
-	if messageDeadline != 0 {
-		deadline = min(deadline, messageDeadline)
-	}
+// ComputeDeadline returns the deadline of a reservation that is signed at now, which is at most maxDeadline.
+func ComputeDeadline(maxDeadline protocol.Time, now time.Time, roundInterval time.Duration) protocol.Time {
+	return min(protocol.Time(now.Add(answerTimeout+2*roundInterval).UnixMilli()), maxDeadline)
+}
+
+// Reserve returns the reservation of payment, with the deadline of ComputeDeadline.
+func Reserve(payment protocol.Transfer, maxDeadline protocol.Time, now time.Time, roundInterval time.Duration) (protocol.Transfer, *iso20022.Reason) {
+	deadline := ComputeDeadline(maxDeadline, now, roundInterval)
 	if err := pending.CheckDeadline(protocol.TransferReservation, deadline, now, roundInterval); err != nil {
 		// Another connector may have sent the message earlier.
 		return payment, iso20022.NewTemporaryReason(iso20022.ReasonDeadlinePassed, "%v", err)

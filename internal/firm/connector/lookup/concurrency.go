@@ -46,10 +46,18 @@ func (f *Finder) ForEachWithTimeout(parent context.Context, count int, visit fun
 	return ForEachIndex(count, func(index int) error { return visit(ctx, index) })
 }
 
+const outageReadTimeout = time.Second
+
+// IsInOutage reports whether no validator answers reads, while fallbacks may carry payments.
+func (f *Finder) IsInOutage() bool { return f.HasFallbacks && f.Head.IsSilent() }
+
 // NewReadContext returns the context for the reads of count payments. For several, it ends only once no lookup has had
 // an answer for ReadTimeout. So a large request completes at any latency, and a failed validator costs one timeout.
+// While the fallbacks carry the payments, that is outageReadTimeout, so a payment that needs a read does not delay the others of its request.
 func (f *Finder) NewReadContext(parent context.Context, count int) (context.Context, context.CancelFunc) {
-	if count <= 1 {
+	if f.IsInOutage() {
+		return lazytimeout.New(parent, outageReadTimeout)
+	} else if count <= 1 {
 		return lazytimeout.New(parent, ReadTimeout)
 	}
 	ctx, cancel := context.WithCancelCause(parent)

@@ -11,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/customerdata"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/identifiers"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/ledgerhead"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/pending"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/problems"
@@ -37,6 +38,9 @@ type Config struct {
 	Keyring      *customerdata.Keyring
 	Tracker      *pending.Tracker
 	RoutingTable *atomic.Pointer[routing.Table]
+	Head         *ledgerhead.Cache
+	// HasFallbacks is set if payments go on without the validators that answer reads.
+	HasFallbacks bool
 	// IsOpen reports whether this connector is sending the firm's payment with an ID.
 	IsOpen func(protocol.TransferID) bool
 	Logger *slog.Logger
@@ -78,7 +82,7 @@ func (f *Finder) LookUpTransfer(ctx context.Context, key protocol.TransferKey) (
 	} else if record, isCached := f.originals.Get(key); isCached {
 		return record, nil
 	}
-	record, err := readWithPermit(ctx, f, func(ctx context.Context) (*client.TransferRecord, error) { return f.Ledger.GetTransfer(ctx, key) })
+	record, err := readWithPermit(ctx, f, func(ctx context.Context) (*client.TransferRecord, error) { return f.fetchTransfer(ctx, key) })
 	if code := client.GetCode(err); err == nil || code == client.CodeNotFound || code == client.CodeForbidden {
 		f.lastReadTime.Store(new(time.Now()))
 	}
@@ -86,6 +90,23 @@ func (f *Finder) LookUpTransfer(ctx context.Context, key protocol.TransferKey) (
 		return nil, nil
 	}
 	return record, err
+}
+
+// fetchTransfer is client.Client.GetTransfer. A validator refuses another firm's unused or rejected ID only after a read of its archive,
+// which hides whether the ID is used. The search, which the validator's owner may use, reads the archive only for an entry that is there.
+func (f *Finder) fetchTransfer(ctx context.Context, key protocol.TransferKey) (*client.TransferRecord, error) {
+	record, err := f.Ledger.GetTransfer(ctx, key)
+	if key.Firm == f.Firm || client.GetCode(err) != client.CodeArchived {
+		return record, err
+	}
+	response, searchErr := f.Ledger.SearchTransfers(ctx, f.Firm, []protocol.TransferID{key.ID})
+	if searchErr != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(response.Transfers, func(found client.TransferRecord) bool { return found.Firm == key.Firm }); index >= 0 {
+		return &response.Transfers[index], nil
+	}
+	return nil, problems.New(client.CodeNotFound, "firm %d has no transfer %s to this firm", key.Firm, key.ID)
 }
 
 // LookUpOwnTransfers is client.Client.LookUpTransfers for this firm, with a permit of the bulk lookups.

@@ -14,6 +14,7 @@ import (
 func (f *Finder) FindInstantPayment(ctx context.Context, transaction *iso20022.Transaction) (_ *Payment, _ *iso20022.Reason) {
 	payer, isAddressed := f.findCounterparty(transaction)
 	s := &search{stated: &transaction.Original, payers: []protocol.FirmID{payer}}
+	minHeight := f.Ledger.MinHeight()
 	var matches []*Payment
 	var err error
 	if !isAddressed {
@@ -39,5 +40,5 @@ func (f *Finder) FindInstantPayment(ctx context.Context, transaction *iso20022.T
 		return matches[0], nil
 	}
 	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived,
-		"up to height %d, no payment to this firm has these references; give its OrgnlUETR, or OrgnlTxId if it has no UETR", f.Ledger.MinHeight())
+		"up to height %d, no payment to this firm has these references; give its OrgnlUETR, or OrgnlTxId if it has no UETR", minHeight)
 }

@@ -31,7 +31,7 @@ func (f *Finder) FindOriginal(ctx context.Context, caller *tokens.Token, transac
 		isOtherFirm := unlisted == nil && found.Key.Firm != listedAccount.Firm()
 		return receiver.Agent.Matches(found.sender) || receiver.Agent.Matches(found.debtorAgent) && (!receiver.IsExplicit || !isOtherFirm)
 	}
-	originals := &search{stated: stated}
+	originals, minHeight := &search{stated: stated}, f.Ledger.MinHeight()
 	var matches []*Payment
 	var err error
 	if unlisted == nil {
@@ -74,7 +74,7 @@ func (f *Finder) FindOriginal(ctx context.Context, caller *tokens.Token, transac
 		return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "payment %s has another %s", originals.conflict.Key.ID, cmp.Or(originals.conflict.findDifference(*stated), "MsgId"))
 	}
 	// The original may settle later, or in a block that this validator lacks.
-	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "no such payment to this firm was found up to height %d", f.Ledger.MinHeight())
+	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "no such payment to this firm was found up to height %d", minHeight)
 }
 
 // findCredits returns the settled payments to this firm, and its reservations in any state, which the sender of a return may mean too.

@@ -21,10 +21,11 @@ func (f *Finder) AnswerStatusRequest(ctx context.Context, caller *tokens.Token, 
 	}
 	// The position of an own payment needs no search of the received ones.
 	var candidates *candidateSet
+	minHeight := f.Ledger.MinHeight()
 	if !identifiers.IsPosition(request.Original.ClearingReference) {
 		candidates = f.readCandidates(ctx, &request.Original)
 	}
-	own, err := f.applyOwnPayments(ctx, caller, resubmission, request, candidates, status)
+	own, err := f.applyOwnPayments(ctx, caller, resubmission, request, candidates, minHeight, status)
 	if err == nil && own != answerCertain && own != AnswerResubmitted {
 		f.applyIncomingPayments(ctx, caller, request, candidates, own, status)
 	}
@@ -90,8 +91,8 @@ const (
 	AnswerResubmitted
 )
 
-// applyOwnPayments completes status from the firm's own payments.
-func (f *Finder) applyOwnPayments(ctx context.Context, caller *tokens.Token, resubmission int, request *iso20022.Transaction, candidates *candidateSet, status *iso20022.TransactionStatus) (OwnAnswer, error) {
+// applyOwnPayments completes status from the firm's own payments. candidates reflects at least the block at minHeight.
+func (f *Finder) applyOwnPayments(ctx context.Context, caller *tokens.Token, resubmission int, request *iso20022.Transaction, candidates *candidateSet, minHeight uint64, status *iso20022.TransactionStatus) (OwnAnswer, error) {
 	stated := &request.Original
 	own := &search{stated: stated, caller: caller, payers: []protocol.FirmID{f.Firm}, candidates: candidates}
 	matches, err := f.findPayments(ctx, own)
@@ -111,7 +112,7 @@ func (f *Finder) applyOwnPayments(ctx context.Context, caller *tokens.Token, res
 		return answerDoubtful, err
 	case len(matches) == 1 && matches[0].Record.Result == protocol.ResultInsufficientFunds && len(matches[0].earlierAttempts) < resubmission && !matches[0].isPastDeadline:
 		status.Code = iso20022.StatusPending
-		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "resubmission %d was not found up to height %d; send it again for a final status", resubmission, f.Ledger.MinHeight())
+		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "resubmission %d was not found up to height %d; send it again for a final status", resubmission, minHeight)
 		return answerCertain, nil
 	case len(matches) == 1:
 		return f.applyOwnPayment(request, matches[0], status), nil
@@ -123,7 +124,7 @@ func (f *Finder) applyOwnPayments(ctx context.Context, caller *tokens.Token, res
 		// Another connector may hold the transaction, however old its message is.
 		status.Code = iso20022.StatusPending
 		status.Reason = iso20022.NewReason(iso20022.ReasonPaymentNotReceived, "this firm has sent no such transaction up to height %d; send the original message again for a final status. "+
-			"For a received payment, give ClrSysRef, or OrgnlUETR with OrgnlGrpInf", f.Ledger.MinHeight())
+			"For a received payment, give ClrSysRef, or OrgnlUETR with OrgnlGrpInf", minHeight)
 	}
 	return answerDoubtful, nil
 }
@@ -282,7 +283,8 @@ func (f *Finder) selectIncomingPayment(caller *tokens.Token, request *iso20022.T
 	hasOtherDebtor := stated.DebtorAgent.Matches(actual.DebtorAgent) && !f.isOwnAgent(stated.DebtorAgent)
 	// Without a message type, the request may be about the firm's return of the payment, whose RtrId may repeat the UETR.
 	isUETR := found.Record.Transfer.ReturnOf == nil && iso20022.IsUETR(found.Key.ID.String())
-	isUnique := stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasOtherDebtor) ||
+	// Without a message type and a TxId, it has no key of a return.
+	isUnique := stated.UETR != "" && stated.TransactionID == "" && hasOtherDebtor || stated.GetKind() != "" && (stated.UETR != "" && stated.GetKind() != iso20022.KindReturn || hasOtherDebtor) ||
 		found.hasShortID(stated.TransactionID) && (stated.GetKind() != "" || !isUETR) || found.HasPosition(stated.ClearingReference)
 	mayBeForwarded := (found.mayBeForwarded || found.isUnreadable) && !isAddressed && !found.HasPosition(stated.ClearingReference) && (own == answerDoubtful || !hasMessageIDs)
 	// An own transfer with the same ID is the possible subject of a request that has only placeholders besides that ID.

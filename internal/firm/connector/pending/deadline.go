@@ -35,10 +35,11 @@ func (d *Deadline) UnmarshalText(text []byte) error {
 }
 
 // CheckDeadline refuses a deadline that may pass before the transfer's start and its answer have had a round each, or that the ledger would reject as too late.
+// It accepts one that has passed: only the ledger's rejection is then final, because an earlier attempt can still take a position.
 func CheckDeadline(kind protocol.TransferKind, deadline protocol.Time, now time.Time, roundInterval time.Duration) error {
 	minDuration, maxDuration := maxLedgerTimeLead+2*roundInterval, time.Duration(kind.GetMaxPendingMillis())*time.Millisecond
 	switch duration := time.UnixMilli(int64(deadline)).Sub(now); {
-	case duration < minDuration:
+	case duration >= 0 && duration < minDuration:
 		return fmt.Errorf("%w: it is %s, expected at least %s from now, which is %s and two rounds", ErrDeadlineTooNear, Deadline(deadline), minDuration, maxLedgerTimeLead)
 	case duration > maxDuration && kind == protocol.TransferQueueable:
 		return fmt.Errorf("the deadline is %s, expected at most %d hours from now", Deadline(deadline), maxDuration/time.Hour)

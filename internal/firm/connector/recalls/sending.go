@@ -131,13 +131,15 @@ func (c Converter) deriveID(transaction *iso20022.Transaction, stated *iso20022.
 	return id, nil
 }
 
-// ConvertTransaction takes the transaction at index of a camt.056 or a camt.029.
-func (c Converter) ConvertTransaction(ctx context.Context, transaction *iso20022.Transaction, index int) *Draft {
+// ConvertTransaction takes the transaction at index of a camt.056 or a camt.029. The draft of a copy has a Refusal.
+func (c Converter) ConvertTransaction(ctx context.Context, transaction *iso20022.Transaction, index int, isCopy bool) *Draft {
 	stated, formatReason := transaction.GetRecall()
 	id, idReason := c.deriveID(transaction, &stated, index)
 	draft := newDraft(id, transaction.ComputeDigest())
 	reason := cmp.Or(transaction.Check(), formatReason, idReason)
-	if reason == nil {
+	if isCopy {
+		reason = finality.NewCopyReason()
+	} else if reason == nil {
 		reason = c.completeDraft(ctx, draft, transaction, &stated)
 	}
 	if reason != nil {
@@ -185,26 +187,28 @@ func (c Converter) findOtherFirm(agents [2]iso20022.Agent, expected protocol.Fir
 	return iso20022.Agent{}, 0, false
 }
 
-// listPayers returns the firms that may have paid the original of stated.
-func (c Converter) listPayers(ctx context.Context, stated *iso20022.Recall) ([]protocol.FirmID, error) {
+// findNamedPayments returns the payments that transaction may be about. Those of an answer's Assgne outrank those of other payers.
+func (c Converter) findNamedPayments(ctx context.Context, transaction *iso20022.Transaction, stated *iso20022.Recall) ([]*lookup.Payment, error) {
 	if stated.Decision == "" {
-		return []protocol.FirmID{c.Finder.Firm}, nil
+		return c.Finder.FindNamedPayments(ctx, &transaction.Original, []protocol.FirmID{c.Finder.Firm})
 	}
 	for _, assignee := range stated.Assignees {
 		if payer, isKnown := c.Finder.RoutingTable.Load().FindFirm(assignee); isKnown && payer != c.Finder.Firm {
-			return []protocol.FirmID{payer}, nil
+			if matches, err := c.Finder.FindNamedPayments(ctx, &transaction.Original, []protocol.FirmID{payer}); len(matches) > 0 || err != nil {
+				return matches, err
+			}
 		}
 	}
 	firms, err := c.Finder.Keyring.ListFirms(ctx)
-	return slices.DeleteFunc(firms, func(firm protocol.FirmID) bool { return firm == c.Finder.Firm }), err
+	if err != nil {
+		return nil, err
+	}
+	return c.Finder.FindNamedPayments(ctx, &transaction.Original, slices.DeleteFunc(firms, func(firm protocol.FirmID) bool { return firm == c.Finder.Firm }))
 }
 
 func (c Converter) findOriginal(ctx context.Context, transaction *iso20022.Transaction, stated *iso20022.Recall) (*lookup.Payment, *iso20022.Reason) {
-	payers, err := c.listPayers(ctx, stated)
-	var matches []*lookup.Payment
-	if err == nil {
-		matches, err = c.Finder.FindNamedPayments(ctx, &transaction.Original, payers)
-	}
+	minHeight := c.Finder.Ledger.MinHeight()
+	matches, err := c.findNamedPayments(ctx, transaction, stated)
 	switch {
 	case errors.Is(err, lookup.ErrAmbiguous) || len(matches) > 1:
 		return nil, iso20022.NewTemporaryReason(iso20022.ReasonMissingElement, "%v; give OrgnlUETR or OrgnlClrSysRef, and Assgne", lookup.ErrAmbiguous)
@@ -217,7 +221,7 @@ func (c Converter) findOriginal(ctx context.Context, transaction *iso20022.Trans
 	if stated.Decision != "" {
 		direction = "to"
 	}
-	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "no payment %s this firm has all of these references up to height %d", direction, c.Finder.Ledger.MinHeight())
+	return nil, iso20022.NewTemporaryReason(iso20022.ReasonPaymentNotReceived, "no payment %s this firm has all of these references up to height %d", direction, minHeight)
 }
 
 // ApplyOutcome is finality.ApplyOutcome for a message.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -74,6 +75,10 @@ func (t *Token) HasAllAccounts() bool { return t.accounts == nil }
 
 // EnsureFile creates a file with one random secret, unless path exists.
 func EnsureFile(path string) error {
+	// CreateFile writes to the directory, which may be read-only, before it finds that path exists.
+	if _, err := os.Lstat(path); err == nil {
+		return nil
+	}
 	if err := keys.CreateFile(path, []byte(rand.Text()+"\n"), keys.SecretMode); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
