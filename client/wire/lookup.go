@@ -38,5 +38,5 @@ type ReturnedAmount struct {
 	Height uint64          `json:"height"`
 }
 
-// PreferRecent, in the Prefer header of a GET, asks for CodeArchived instead of a wait for the validator's archive.
+// PreferRecent, in the Prefer header of a read, asks for CodeArchived instead of a wait for the validator's archive.
 const PreferRecent = "recent"

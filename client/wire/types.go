@@ -102,6 +102,9 @@ type Outcome struct {
 	// Code and Detail are set for StatusRefused, and for StatusPending if the validator cannot deliver.
 	Code   Code   `json:"code,omitzero"`
 	Detail string `json:"detail,omitzero"`
+	// IsArchived accompanies CodeUnavailable if the ID has a position, whose entry this validator cannot read now. The transaction's
+	// other transfers have their own outcomes, and the validator works otherwise.
+	IsArchived bool `json:"archived,omitzero"`
 	// RetryAfterMillis is as in Problem.
 	RetryAfterMillis int64 `json:"retry_after_ms,omitzero"`
 	// Height and LedgerTime name the block at which an outcome without a position was determined.

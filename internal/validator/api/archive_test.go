@@ -27,7 +27,13 @@ const archiveDirectory = "/archive"
 
 // newArchiveFixture returns the ID of a transfer of firm 1 in each of the first two segments, which only the archive has.
 func newArchiveFixture(t *testing.T) (*fixture, [2]protocol.TransferID) {
-	f, directory := newFixture(t), t.TempDir()
+	f := newFixture(t)
+	return f, f.archiveHistory()
+}
+
+// archiveHistory is newArchiveFixture for a ledger that may have blocks, which then leave the log too.
+func (f *fixture) archiveHistory() [2]protocol.TransferID {
+	t, directory := f.t, f.t.TempDir()
 	config := &archive.Config{Directory: archiveDirectory, KeyFile: filepath.Join(directory, "key"), LocalBlocks: 16}
 	f.check(f.disk.MakeDirectory(config.Directory))
 	f.check(os.WriteFile(config.KeyFile, []byte(strings.Repeat("12", 32)), 0o600))
@@ -50,7 +56,7 @@ func newArchiveFixture(t *testing.T) (*fixture, [2]protocol.TransferID) {
 	})
 	cancel()
 	archiver.Wait()
-	return f, usedIDs
+	return usedIDs
 }
 
 func (f *fixture) getSegmentBlocks() uint64 {

@@ -20,8 +20,8 @@ const (
 
 func (s *Server) getGenesis(c *call) error { return c.writeJSON(http.StatusOK, &s.genesis) }
 
-func (s *Server) readBlock(height uint64) (*wire.Block, error) {
-	block, err := s.ledger.GetBlock(height)
+func (s *Server) readBlock(c *call, height uint64) (*wire.Block, error) {
+	block, err := s.getReader(c).GetBlock(height)
 	if err != nil {
 		return nil, err
 	}
@@ -34,12 +34,13 @@ func (s *Server) readBlock(height uint64) (*wire.Block, error) {
 // blockPageReader reads the blocks of one page.
 type blockPageReader struct {
 	server   *Server
+	call     *call
 	readTime time.Duration
 }
 
 func (r *blockPageReader) readBlock(height uint64) (*wire.Block, error) {
 	startTime := time.Now()
-	block, err := r.server.readBlock(height)
+	block, err := r.server.readBlock(r.call, height)
 	r.readTime += time.Since(startTime)
 	return block, err
 }
@@ -78,7 +79,7 @@ func (s *Server) getBlock(c *call) error {
 	if err != nil {
 		return err
 	}
-	block, err := s.readBlock(height)
+	block, err := s.readBlock(c, height)
 	if err != nil {
 		return err
 	}
@@ -101,7 +102,7 @@ func (s *Server) writeBlockPage(c *call, field string, emitBlock func(block *wir
 	last := min(from+limit-1, s.ledger.Head().Header.Height)
 	c.showsHead = last < from+limit-1
 	return c.writeJSONList(struct{}{}, field, func(emit func(any) error) error {
-		reader := blockPageReader{server: s}
+		reader := blockPageReader{server: s, call: c}
 		return reader.visitPage(from, last+1, func(height uint64) error {
 			block, err := reader.readBlock(height)
 			if err != nil {
@@ -147,12 +148,12 @@ func (s *Server) listHandoffs(c *call) error {
 	}
 	completeEpochCount := s.genesis.Parameters.GetEpoch(s.ledger.Head().Header.Height + 1)
 	return c.writeJSONList(struct{}{}, "handoffs", func(emit func(any) error) error {
-		reader := blockPageReader{server: s}
-		return reader.visitPage(from, min(from+limit, completeEpochCount), func(epoch uint64) error { return reader.emitHandoff(c, epoch, emit) })
+		reader := blockPageReader{server: s, call: c}
+		return reader.visitPage(from, min(from+limit, completeEpochCount), func(epoch uint64) error { return reader.emitHandoff(epoch, emit) })
 	})
 }
 
-func (r *blockPageReader) emitHandoff(c *call, epoch uint64, emit func(any) error) error {
+func (r *blockPageReader) emitHandoff(epoch uint64, emit func(any) error) error {
 	block, err := r.readBlock(r.server.genesis.Parameters.GetLastHeight(epoch))
 	if err != nil {
 		return err
@@ -162,8 +163,8 @@ func (r *blockPageReader) emitHandoff(c *call, epoch uint64, emit func(any) erro
 		if handoff.NextSnapshot, err = r.server.ledger.GetSnapshot(epoch + 1); err != nil {
 			return err
 		}
-		c.holdPage(recordBytes * len(handoff.NextSnapshot.Validators))
+		r.call.holdPage(recordBytes * len(handoff.NextSnapshot.Validators))
 		readCount += len(handoff.NextSnapshot.Validators) / validatorsPerRead
 	}
-	return errors.Join(c.chargeReads(readCount), emit(&handoff))
+	return errors.Join(r.call.chargeReads(readCount), emit(&handoff))
 }

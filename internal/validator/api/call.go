@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
@@ -52,6 +53,8 @@ type call struct {
 	worker    workerLease
 	// streams is the one of limits.streams that the request counts against, or nil.
 	streams *quota
+	// archiveMutex serializes enterArchive.
+	archiveMutex sync.Mutex
 	// output is the response's buffer once writeStream has started.
 	output *stream
 	// heldBytes is the memory that the handler has charged to the connection, and pageBytes the part for a page of history.
@@ -195,14 +198,21 @@ func (s *Server) convertError(c *call, err error) *wire.Problem {
 
 func (s *Server) writeError(c *call, err error) {
 	problem := s.convertError(c, err)
-	isEventSourceRetry := c.isEventStream() && problem.Code.IsRetryable()
-	if c.hasStarted && !isEventSourceRetry {
+	if c.hasStarted && !c.isEventSourceRetry(problem) {
 		// Breaking the stream keeps the client from taking a part of the response for all of it.
 		panic(http.ErrAbortHandler)
 	}
 	if problem.Code != wire.CodeNotFound && !c.hasCountedRefusals {
 		s.rejections.WithLabelValues(string(problem.Code)).Inc()
 	}
+	c.writeProblem(problem)
+}
+
+func (c *call) isEventSourceRetry(problem *wire.Problem) bool {
+	return c.isEventStream() && problem.Code.IsRetryable()
+}
+
+func (c *call) writeProblem(problem *wire.Problem) {
 	problem.Type = "urn:dovetail:problem:" + string(problem.Code)
 	problem.Title = strings.ReplaceAll(string(problem.Code), "_", " ")
 	problem.Status = problem.Code.HTTPStatus()
@@ -215,7 +225,7 @@ func (s *Server) writeError(c *call, err error) {
 		header.Set("WWW-Authenticate", `TLS-Client-Certificate realm="dovetail"`)
 	}
 	body, _ := c.encodeJSON(problem) // a Problem always encodes
-	if isEventSourceRetry {
+	if c.isEventSourceRetry(problem) {
 		c.writeRetryEvent(problem.RetryAfterSeconds, body)
 		return
 	}

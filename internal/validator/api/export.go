@@ -22,13 +22,13 @@ func (s *Server) exportBlock(c *call) error {
 	if err := s.acquireStreamOfClass(c, streamHistory); err != nil {
 		return err
 	}
-	block, err := s.ledger.GetBlock(height)
+	block, err := s.getReader(c).GetBlock(height)
 	if err != nil {
 		return err
 	}
 	return c.writeStream(wire.MediaTypeExport, func(output *stream) error {
 		return replay.WriteBlock(output, block, func(hash protocol.Hash) ([]byte, error) {
-			encoded, err := s.ledger.ReadBatch(height, hash)
+			encoded, err := s.getReader(c).ReadBatch(height, hash)
 			if err != nil {
 				return nil, err
 			}

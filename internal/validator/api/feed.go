@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -91,14 +92,7 @@ func (s *Server) getFeed(c *call) error {
 		return err
 	}
 	if c.isEventStream() {
-		return c.writeStream(wire.MediaTypeEvents, func(output *stream) error {
-			err := s.writeFeedEvents(c, output, firm, cursor)
-			if c.hasStarted {
-				// The buffer may hold the end of an event whose start is sent.
-				err = errors.Join(err, output.Flush())
-			}
-			return err
-		})
+		return c.writeStream(wire.MediaTypeEvents, func(output *stream) error { return s.writeFeedEvents(c, output, firm, cursor) })
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), wait)
 	defer cancel()
@@ -127,7 +121,13 @@ func (s *Server) getFeed(c *call) error {
 }
 
 // waitForNextBlock returns nil once a block follows height or ctx ends, unless the gate has closed meanwhile.
+// A feed that has started in the archive is live from here on.
 func (s *Server) waitForNextBlock(ctx context.Context, c *call, height uint64) error {
+	if c.streams != nil {
+		if err := c.setStreamClass(streamPages); err != nil {
+			return err
+		}
+	}
 	return c.runBlocking(func() error {
 		if _, err := s.ledger.WaitForHeight(ctx, height+1); errors.Is(err, query.ErrClosed) {
 			return err
@@ -151,7 +151,7 @@ func (c *call) writeRetryEvent(retryAfterSeconds int, problem []byte) {
 }
 
 func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, limit int) ([]query.Movement, wire.Checkpoint, error) {
-	page, err := s.ledger.ReadFeed(firm, query.Cursor(cursor), limit)
+	page, err := s.getReader(c).ReadFeed(firm, query.Cursor(cursor), limit)
 	if err != nil {
 		return nil, wire.Checkpoint{}, err
 	}
@@ -164,10 +164,20 @@ func (s *Server) readFeed(c *call, firm protocol.FirmID, cursor wire.Cursor, lim
 }
 
 func (s *Server) writeFeedEvents(c *call, output *stream, firm protocol.FirmID, cursor wire.Cursor) error {
-	encoder := json.NewEncoder(output)
+	var event bytes.Buffer
+	encoder := json.NewEncoder(&event)
+	// Each write of output has only whole events. A client would take the ID of an incomplete one for that of the problem after it.
 	writeEvent := func(name string, id wire.Cursor, data any) error {
-		fmt.Fprintf(output, "id: %d\nevent: %s\ndata: ", uint64(id), name)
-		return errors.Join(encoder.Encode(data), output.WriteByte('\n'))
+		event.Reset()
+		fmt.Fprintf(&event, "id: %d\nevent: %s\ndata: ", uint64(id), name)
+		if err := errors.Join(encoder.Encode(data), event.WriteByte('\n')); err != nil {
+			return err
+		}
+		if event.Len() > output.Available() {
+			_ = output.Flush() // Write returns the error.
+		}
+		_, err := output.Write(event.Bytes())
+		return err
 	}
 	for c.request.Context().Err() == nil {
 		movements, progress, err := s.readFeed(c, firm, cursor, historyPageLength)

@@ -50,6 +50,8 @@ type testBackend struct {
 	capacityErr error
 	deliveryErr error
 	freshness   Freshness
+	// afterFreshness, if not nil, runs under the mutex after each GetFreshness.
+	afterFreshness func()
 	// interceptSubmit, if not nil, runs instead of queueing a transaction.
 	interceptSubmit func() error
 }
@@ -71,7 +73,11 @@ func (b *testBackend) CheckDelivery() (err error) {
 }
 
 func (b *testBackend) GetFreshness() (freshness Freshness) {
-	b.update(func() { freshness = b.freshness })
+	b.update(func() {
+		if freshness = b.freshness; b.afterFreshness != nil {
+			b.afterFreshness()
+		}
+	})
 	return freshness
 }
 

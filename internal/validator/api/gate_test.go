@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -144,5 +145,39 @@ func TestStatusNeverHasARoundBelowItsHeight(t *testing.T) {
 		status := decodeReply[client.Status](f, f.get("/v1/status"))
 		expectEqual(t, "round", status.Node.Round, max(7, height+1)) // the backend stays in round 7
 		f.commitBlock()
+	}
+}
+
+// readEventStream returns all of firm 1's event stream, which must have the status 200.
+func (f *fixture) readEventStream(endpoint *client.Endpoint) string {
+	request := require.Value(http.NewRequest(http.MethodGet, endpoint.URL+"/v1/firms/1/feed", nil))
+	request.Header.Set("Accept", client.MediaTypeEvents)
+	response, err := endpoint.HTTPClient.Do(request)
+	f.check(err)
+	defer response.Body.Close()
+	expectEqual(f.t, "status of the event stream", response.StatusCode, http.StatusOK)
+	return string(require.Value(io.ReadAll(response.Body)))
+}
+
+func TestEventStreamHasOnlyWholeEventsWhereverItFails(t *testing.T) {
+	f := newFixture(t)
+	const movementCount = 300
+	f.commitPayments(1, movementCount, make([]byte, 100))
+	member := f.connectTLS(f.secrets.Firms[1].Access)
+	eventPattern := regexp.MustCompile(`^(id: \d+\nevent: movement\ndata: \{.*\}\n\n)*retry: 1000\nevent: problem\ndata: \{.*\}\n\n$`)
+	// Each page and each write checks the freshness once.
+	for checkCount := 1; checkCount <= 6; checkCount++ {
+		remainingCount := checkCount
+		f.backend.update(func() {
+			f.backend.freshness, f.backend.afterFreshness = Freshness{}, func() {
+				if remainingCount--; remainingCount == 0 {
+					f.backend.freshness = cutOffFreshness
+				}
+			}
+		})
+		body := f.readEventStream(member)
+		if count := strings.Count(body, "event: movement"); !eventPattern.MatchString(body) || checkCount > 2 && count == 0 || count == movementCount {
+			t.Errorf("after %d checks the stream has %d movements and ends with %q, expected a part of them, all whole, and a problem", checkCount, count, body[max(len(body)-600, 0):])
+		}
 	}
 }

@@ -89,6 +89,7 @@ func (q *quota) isUnused() bool {
 type callerLimits struct {
 	reads, transfers *rate.Limiter
 	records          *rate.Limiter // paces long responses
+	traces           *rate.Limiter // of a caller with a credential
 	shared           *callerLimits // of a public host: its rates also count against these
 	requests         quota
 	probes           quota        // health checks, or the reads of a reserve
@@ -171,7 +172,7 @@ func newLimitTable(firmRate int) *limitTable {
 	t.public.streams.setLimit(maxPublicStreams, nil)
 	t.monitor.streams.setLimit(maxHostStreams, nil)
 	for _, limits := range []*callerLimits{&t.operator, &t.observer} {
-		limits.reads, limits.transfers, limits.records = unlimited, unlimited, unlimited
+		limits.reads, limits.transfers, limits.records, limits.traces = unlimited, unlimited, unlimited, unlimited
 		limits.probes.limit, limits.requests.limit = maxHostRequests, maxOperatorRequests
 		limits.streams.setLimit(maxOperatorStreams, nil)
 		t.setMemoryQuotas(limits, maxSharedBodyBytes, maxSharedWaiters)
@@ -191,7 +192,8 @@ func (t *limitTable) getFirmLimits(firm protocol.FirmID) *callerLimits {
 	if limits == nil {
 		readRate := cmp.Or(t.firmRate, defaultFirmReadRate)
 		limits = &callerLimits{
-			reads: newLimiter(readRate), records: newLimiter(readRate), transfers: newLimiter(cmp.Or(t.firmRate, defaultFirmTransferRate)),
+			traces: newLimiter(firmTraceRate),
+			reads:  newLimiter(readRate), records: newLimiter(readRate), transfers: newLimiter(cmp.Or(t.firmRate, defaultFirmTransferRate)),
 			probes:   quota{limit: maxHostRequests},
 			requests: quota{limit: maxFirmRequests},
 		}

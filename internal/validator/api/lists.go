@@ -82,7 +82,7 @@ func (s *Server) listRejections(c *call) error {
 		return err
 	}
 	readPage := func(cursor query.Cursor) (*query.EntryPage, error) {
-		return s.ledger.ListRejections(firm, cursor, limit)
+		return s.getReader(c).ListRejections(firm, cursor, limit)
 	}
 	return s.writeEntryPage(c, start, "transfers", readPage, func(entry *query.Entry) (any, error) { return convertEntry(entry), nil })
 }
@@ -92,7 +92,9 @@ func (s *Server) listProposals(c *call) error {
 	if c.parameterErr != nil {
 		return c.parameterErr
 	}
-	readPage := func(cursor query.Cursor) (*query.EntryPage, error) { return s.ledger.ListProposals(cursor, limit) }
+	readPage := func(cursor query.Cursor) (*query.EntryPage, error) {
+		return s.getReader(c).ListProposals(cursor, limit)
+	}
 	return s.writeEntryPage(c, start, "proposals", readPage, func(entry *query.Entry) (any, error) {
 		record := &wire.ProposalRecord{Firm: entry.Key.Firm, ID: entry.Key.ID, Position: entry.Position, Timestamp: entry.Timestamp}
 		if err := codec.Decode(entry.Operation.Payload, &record.Governance); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
@@ -59,6 +60,9 @@ func (s *Server) lookUpTransfers(c *call) error {
 	}
 	// The head is read before the entries, so that an ID without an entry has no position at it.
 	head := s.ledger.Head()
+	if err := s.checkLookupPreference(c, firm, request.IDs); err != nil {
+		return err
+	}
 	fields := wire.LookupHead{Height: head.Header.Height, LedgerTime: head.Header.Timestamp}
 	return c.writeJSONList(fields, "transfers", func(emit func(any) error) error {
 		recordCount := 0
@@ -76,18 +80,24 @@ func (s *Server) lookUpTransfers(c *call) error {
 	})
 }
 
+// checkLookupPreference precedes the response, because an error after its start only breaks the connection.
+func (s *Server) checkLookupPreference(c *call, firm protocol.FirmID, ids []protocol.TransferID) error {
+	refusal := c.checkArchivePreference()
+	if refusal != nil && s.ledger.HasArchivedEntries() && slices.ContainsFunc(ids, func(id protocol.TransferID) bool {
+		_, _, err := s.ledger.GetLocalEntry(protocol.TransferKey{Firm: firm, ID: id})
+		return errors.Is(err, query.ErrArchived)
+	}) {
+		return refusal
+	}
+	return nil
+}
+
 // readEntry is Ledger.GetEntry. It holds no worker while it waits for the archive.
 func (s *Server) readEntry(c *call, key protocol.TransferKey) (*query.Entry, *execution.Head, error) {
 	entry, head, err := s.ledger.GetLocalEntry(key)
 	if errors.Is(err, query.ErrArchived) {
-		if err = c.checkArchivePreference(); err == nil && c.streams != nil {
-			err = c.setStreamClass(streamHistory)
-		}
-		if err != nil {
-			return nil, head, err
-		}
 		err = c.worker.runBlocking(c.request.Context(), func() (err error) {
-			entry, head, err = s.ledger.GetEntry(key)
+			entry, head, err = s.getReader(c).GetEntry(key)
 			return err
 		})
 	}

@@ -18,7 +18,7 @@ import (
 // readEnding is Ledger.GetEnding. It holds no worker, because it may wait for the archive.
 func (s *Server) readEnding(c *call, key protocol.TransferKey) (ending *query.Entry, head *execution.Head, err error) {
 	err = c.runBlocking(func() (err error) {
-		ending, head, err = s.ledger.GetEnding(key)
+		ending, head, err = s.getReader(c).GetEnding(key)
 		return err
 	})
 	return ending, head, err
@@ -34,13 +34,20 @@ func (s *Server) waitForEnding(c *call, wait time.Duration) (*query.Entry, error
 	if !pending.Result.IsPending() {
 		return nil, newProblem(wire.CodeInvalidRequest, "ID %s has result %s; only a transfer with result reserved or queued has an ending", pending.Key.ID, pending.Result)
 	}
-	if wait > 0 {
-		if err := s.acquireStream(c); err != nil {
-			return nil, err
-		}
-	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), wait)
 	defer cancel()
+	if wait > 0 {
+		// The wait holds no stream, so only the limits on requests bound it.
+		interrupted, finish := c.startLongPoll()
+		defer finish()
+		go func() {
+			select {
+			case <-interrupted:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+	}
 	for {
 		ending, head, err := s.readEnding(c, pending.Key)
 		if !errors.Is(err, blocklog.ErrNotFound) {
@@ -69,16 +76,22 @@ func (s *Server) proveEnding(c *call) (*protocol.EntryProof, *wire.Block, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	return s.proveEntry(c, ending.Position, func() (*protocol.EntryProof, error) { return s.ledger.GetEndingProof(ending.Transfer.GetPaymentKey()) })
+	return s.proveEntry(c, ending.Position, func() (*protocol.EntryProof, error) {
+		return s.getReader(c).GetEndingProof(ending.Transfer.GetPaymentKey())
+	})
 }
 
 func (s *Server) getEndingProof(c *call) error { return c.writeProof(s.proveEnding) }
 
 func (s *Server) getEndingReceipt(c *call) error { return s.writeReceipt(c, s.proveEnding) }
 
-func (s *Server) getPendingFeed(c *call) error { return s.writeEntryFeed(c, s.ledger.ReadPendingFeed) }
+func (s *Server) getPendingFeed(c *call) error {
+	return s.writeEntryFeed(c, s.getReader(c).ReadPendingFeed)
+}
 
-func (s *Server) getMessages(c *call) error { return s.writeEntryFeed(c, s.ledger.ReadMessageFeed) }
+func (s *Server) getMessages(c *call) error {
+	return s.writeEntryFeed(c, s.getReader(c).ReadMessageFeed)
+}
 
 // writeEntryFeed answers with a page of readFeed, and waits for up to wait_ms while that is empty.
 func (s *Server) writeEntryFeed(c *call, readFeed func(firm protocol.FirmID, start query.Cursor, limit int) (*query.EntryPage, error)) error {

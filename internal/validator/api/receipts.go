@@ -22,12 +22,12 @@ func (s *Server) writeReceipt(c *call, prove entryProver) error {
 	if !s.ledger.Head().Header.Version.Rules().CommitsHistory {
 		return c.writeJSONList(receipt, "handoffs", func(emit func(any) error) (err error) {
 			for earlierEpoch := uint64(0); earlierEpoch < epoch && err == nil; earlierEpoch++ {
-				err = (&blockPageReader{server: s}).emitHandoff(c, earlierEpoch, emit)
+				err = (&blockPageReader{server: s, call: c}).emitHandoff(earlierEpoch, emit)
 			}
 			return err
 		})
 	}
-	changes, err := s.ledger.ListSnapshotChanges(epoch)
+	changes, err := s.getReader(c).ListSnapshotChanges(epoch)
 	if err != nil {
 		return err
 	}

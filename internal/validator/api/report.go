@@ -101,7 +101,7 @@ func (b *reportBuilder) sumMovements() error {
 		return err
 	}
 	for {
-		page, err := b.server.ledger.ReadFeed(b.summary.Firm, cursor, wire.MaxPageLength)
+		page, err := b.server.getReader(b.call).ReadFeed(b.summary.Firm, cursor, wire.MaxPageLength)
 		if err != nil {
 			return err
 		}
@@ -171,7 +171,7 @@ func (b *reportBuilder) readOpeningAccounts(registry *registry.Registry, account
 		if err := b.sendKeepalive(); err != nil {
 			return nil, err
 		}
-		page, err := b.server.ledger.ListAccounts(registry, first, b.summary.FromHeight-1, limit)
+		page, err := b.server.getReader(b.call).ListAccounts(registry, first, b.summary.FromHeight-1, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -198,7 +198,7 @@ func (b *reportBuilder) emitAccounts(emit func(any) error) error {
 		if err := b.sendKeepalive(); err != nil {
 			return err
 		}
-		page, err := b.server.ledger.ListAccounts(registry, first, b.summary.ToHeight, wire.MaxPageLength)
+		page, err := b.server.getReader(b.call).ListAccounts(registry, first, b.summary.ToHeight, wire.MaxPageLength)
 		if err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ func (s *Server) getStatement(c *call) error {
 		return err
 	}
 	head := s.ledger.Head()
-	page, err := s.ledger.ReadStatement(query)
+	page, err := s.getReader(c).ReadStatement(query)
 	if errors.Is(err, blocklog.ErrNotFound) {
 		return c.reportUnknownAccount(head, query.Account)
 	} else if err != nil {
@@ -75,7 +75,7 @@ func (s *Server) visitMovements(c *call, query query.StatementQuery, page *query
 			return err
 		}
 		query.Start = page.Next
-		if page, err = s.ledger.ReadStatement(query); err != nil {
+		if page, err = s.getReader(c).ReadStatement(query); err != nil {
 			return err
 		}
 		c.holdPage(measureMovements(page.Movements))

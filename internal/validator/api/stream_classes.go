@@ -1,9 +1,10 @@
 package api
 
 import (
-	"net/http"
+	"cmp"
 
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 )
 
 // streamClass selects one of a caller's quotas of streams, so that slow requests cannot take the permits of fast ones.
@@ -14,7 +15,7 @@ const (
 	streamPages streamClass = iota
 	// streamEntries reads or proves single entries of recent blocks, as a return needs.
 	streamEntries
-	// streamHistory starts in the archive, or has a range of any length.
+	// streamHistory reads the archive, or has a range of any length.
 	streamHistory
 	streamClassCount
 )
@@ -89,10 +90,24 @@ func (s *Server) acquireArchiveStream(c *call) error {
 	return s.acquireStreamOfClass(c, streamHistory)
 }
 
-// checkArchivePreference precedes a read of the archive. It refuses a GET with wire.PreferRecent.
+// checkArchivePreference precedes a read of the archive. It refuses any request but a submission that has wire.PreferRecent.
 func (c *call) checkArchivePreference() error {
-	if c.request.Method == http.MethodGet && c.hasPreference(wire.PreferRecent) {
+	if c.request.Pattern != submitPath && c.hasPreference(wire.PreferRecent) {
 		return newProblem(wire.CodeArchived, "the answer needs this validator's archive; send the request without Prefer: %s", wire.PreferRecent)
 	}
 	return nil
+}
+
+// getReader returns the ledger's reader for every read of c that may need the archive.
+func (s *Server) getReader(c *call) *query.Reader { return s.ledger.WithArchiveHook(c.enterArchive) }
+
+// enterArchive precedes each read of the archive, which any element of any response may need. It ends those of an abandoned
+// request, and moves the request's stream, if it has one, to streamHistory. It is safe for concurrent use.
+func (c *call) enterArchive() error {
+	c.archiveMutex.Lock()
+	defer c.archiveMutex.Unlock()
+	if err := cmp.Or(c.request.Context().Err(), c.checkArchivePreference()); err != nil || c.streams == nil {
+		return err
+	}
+	return c.setStreamClass(streamHistory)
 }

@@ -104,3 +104,13 @@ func TestHandoffPageEndsBeforeAnUnavailableBlock(t *testing.T) {
 	expectEqual(t, "handoff count", len(decodeReply[client.HandoffPage](f, f.get("/v1/handoffs?limit=1000")).Handoffs), expectedCount)
 	f.expectProblem(f.get(fmt.Sprint("/v1/handoffs?from_epoch=", expectedCount)), client.CodeUnavailable)
 }
+
+func TestWaitForAnEndingNeedsNoStream(t *testing.T) {
+	f := newFixture(t)
+	queued := f.newBlockedPayment(99)
+	f.commitBlock(f.sign(farExpiry, queued))
+	for class := range streamClassCount {
+		f.server.limits.getFirmLimits(0).streams[class].tryAcquire(maxFirmStreams)
+	}
+	f.expectProblem(f.request(f.connectTLS(f.secrets.Firms[0].Access), fmt.Sprintf("/v1/transfers/0/%s/ending?wait_ms=20", queued.ID), nil), client.CodeNotFound)
+}

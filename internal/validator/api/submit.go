@@ -11,6 +11,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/client/wire"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/blocklog"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -33,6 +34,8 @@ type submission struct {
 	groups []outcomeRange
 	// admitted are the transactions that await flushAdmitted.
 	admitted []candidate
+	// archived are the transfers that await readArchivedOutcomes.
+	archived []archivedTransfer
 	// minHeightErr is the result of the one wait for min_height that a request may make.
 	minHeightErr error
 	// bodyBytes is the amount that the request holds of bodyQuota.
@@ -84,6 +87,7 @@ func (s *Server) submitTransactions(c *call) error {
 	if err := b.acceptRequest(wait); err != nil {
 		return err
 	}
+	b.readArchivedOutcomes()
 	// The outcomes of what was queued are the caller's, also if one revokes its access key.
 	b.needsAccessKey = false
 	if !slices.ContainsFunc(b.outcomes, func(o wire.Outcome) bool { return o.Status != wire.StatusRefused }) {
@@ -358,10 +362,17 @@ func (s *submission) lookUpResults(transaction candidate) error {
 			continue
 		}
 		certified, err := (*execution.Outcome)(nil), blocklog.ErrNotFound
+		// The legs of a group have one outcome, and another firm's ID needs concealLookup.
+		isSeparate := transaction.GetKind() != protocol.TransferLeg && s.mayAccess(transaction.EntryKey(index).Firm)
 		if transaction.newAt == nil {
-			certified, err = s.readOutcome(transaction.EntryKey(index))
+			certified, err = s.readOutcome(transaction.EntryKey(index), isSeparate)
 		}
 		switch {
+		case isSeparate && (errors.Is(err, query.ErrArchived) || query.IsBlockUnavailable(err)):
+			if err := s.recheckAccess(); err != nil {
+				return err
+			}
+			s.deferArchived(transaction, index)
 		case !s.mayRevealLookup(transaction, index, certified):
 			if err := s.server.concealLookup(s.call, transaction.EntryKey(index), err); err != nil {
 				return err

@@ -1,12 +1,14 @@
 package api
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/recent"
 	"github.com/dovetail-clearing/dovetail/internal/signature"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/query"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -49,12 +51,15 @@ func (s *submission) findCachedOutcome(key protocol.TransferKey) (_ execution.Ou
 	return execution.Outcome{Key: key, Position: cached.position, Result: cached.result, ContentHash: cached.contentHash}, exists
 }
 
-// readOutcome returns the certified outcome of key, or an error of readEntry.
-func (s *submission) readOutcome(key protocol.TransferKey) (*execution.Outcome, error) {
+// readOutcome returns the certified outcome of key, or an error of readEntry. With isLocalOnly, that may be query.ErrArchived.
+func (s *submission) readOutcome(key protocol.TransferKey, isLocalOnly bool) (*execution.Outcome, error) {
 	if outcome, isCached := s.findCachedOutcome(key); isCached {
 		return &outcome, nil
 	}
-	entry, _, err := s.server.readEntry(s.call, key)
+	entry, _, err := s.server.ledger.GetLocalEntry(key)
+	if errors.Is(err, query.ErrArchived) && !isLocalOnly {
+		entry, _, err = s.server.readEntry(s.call, key)
+	}
 	if err != nil {
 		return nil, err
 	}

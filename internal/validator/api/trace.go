@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -11,8 +12,8 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// readsPerTrace is the charge for a search of the timeline, which takes up to 18 ms. It allows a firm 10 a second.
-const readsPerTrace = 1000
+// firmTraceRate bounds a firm's searches of the timeline in a second. Each takes up to 18 ms.
+const firmTraceRate = 10
 
 // TraceSource has the records behind a transfer's trace. The server adds its acceptances and answers to Log.
 type TraceSource struct {
@@ -28,10 +29,13 @@ func (s *Server) getTrace(c *call) error {
 	if err := c.checkParameters(key.Firm); err != nil {
 		return err
 	}
-	if err := s.acquireStreamOfClass(c, streamEntries); err != nil {
-		return err
+	// The wait holds no stream and has its own rate, so it delays no other read.
+	ctx, cancel := context.WithTimeout(c.request.Context(), maxWait)
+	defer cancel()
+	if c.limits.traces.Wait(ctx) != nil {
+		return newProblem(wire.CodeRateLimited, "the caller exceeds %d traces per second", firmTraceRate)
 	}
-	if err := c.chargeReads(readsPerTrace); err != nil {
+	if err := s.acquireStreamOfClass(c, streamEntries); err != nil {
 		return err
 	}
 	// In the other order, a commit between the two reads would turn a settled transfer into an unknown one.

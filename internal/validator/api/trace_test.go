@@ -1,12 +1,15 @@
 package api
 
 import (
+	"context"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/client/wire"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 // The fixture never records a block, like a validator whose commit has shown the head and has not returned yet.
@@ -40,4 +43,26 @@ func TestTracesOfAFirmTakeAtMostAFifthOfACore(t *testing.T) {
 	if elapsed, expected := time.Since(startTime), 5*searchTime*traceCount-burstTime; elapsed < expected {
 		t.Errorf("%d traces took %s, expected at least %s", traceCount, elapsed, expected)
 	}
+}
+
+func TestTracesAboveTheirRateUseNoLimitOfOtherReads(t *testing.T) {
+	f := newFixture(t)
+	payer, limits := f.connectTLS(f.secrets.Firms[0].Access), f.server.limits.getFirmLimits(0)
+	limits.records.SetLimit(1e-9)
+	ctx, cancel := context.WithCancel(t.Context())
+	var traces sync.WaitGroup
+	defer traces.Wait()
+	defer cancel()
+	path := "/v1/transfers/0/" + client.NewTransferID().String() + "/trace"
+	expectEqual(t, "status", f.request(payer, path, nil).status, http.StatusOK)
+	if actual, expected := limits.records.Tokens(), float64(limits.records.Burst()); actual != expected {
+		t.Fatalf("%.0f records remain after a trace, expected %.0f", actual, expected)
+	}
+	limits.traces.SetLimit(0.02)
+	limits.traces.SetBurst(1)
+	limits.traces.Allow()
+	traces.Go(func() { _ = payer.Get(ctx, path, nil, new(wire.Trace)) }) // The end of the test cancels it.
+	require.WaitUntil(t, "the trace waits", func() bool { return limits.traces.Tokens() < 0 })
+	f.waitUntilUnused(&limits.streams[streamEntries])
+	f.expectProblem(f.request(payer, path, nil), client.CodeRateLimited)
 }

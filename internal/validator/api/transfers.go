@@ -104,7 +104,7 @@ func (s *Server) getEntry(c *call) error {
 	if err := s.acquireStreamAtHeight(c, streamEntries, height); err != nil {
 		return err
 	}
-	block, err := s.readBlock(height)
+	block, err := s.readBlock(c, height)
 	if err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (s *Server) getEntry(c *call) error {
 	}
 	var entry *query.Entry
 	err = c.runBlocking(func() (err error) {
-		entry, err = s.ledger.GetEntryAt(protocol.Position{Height: height, Index: uint32(index)})
+		entry, err = s.getReader(c).GetEntryAt(protocol.Position{Height: height, Index: uint32(index)})
 		return err
 	})
 	if err != nil {
@@ -195,7 +195,7 @@ func (s *Server) proveTransfer(c *call) (*protocol.EntryProof, *wire.Block, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	return s.proveEntry(c, entry.Position, func() (*protocol.EntryProof, error) { return s.ledger.GetEntryProof(entry.Key) })
+	return s.proveEntry(c, entry.Position, func() (*protocol.EntryProof, error) { return s.getReader(c).GetEntryProof(entry.Key) })
 }
 
 // entryProver is proveTransfer or proveEnding.
@@ -206,7 +206,7 @@ func (s *Server) proveEntry(c *call, position protocol.Position, readProof func(
 	if err := s.acquireStreamAtHeight(c, streamEntries, position.Height); err != nil {
 		return nil, nil, err
 	}
-	block, err := s.readBlock(position.Height)
+	block, err := s.readBlock(c, position.Height)
 	if err != nil {
 		return nil, nil, err
 	}

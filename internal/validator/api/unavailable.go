@@ -37,27 +37,25 @@ func (u *Unavailable) mayReadMetrics(request *http.Request) bool {
 // Serve answers /healthz and /metrics until ctx ends, and gives every other request the code unavailable with the result
 // of GetDetail. It closes listeners.
 func (u *Unavailable) Serve(ctx context.Context, listeners ...*httplistener.Listener) {
-	server := &http.Server{
-		ReadTimeout: time.Second, WriteTimeout: time.Second, ErrorLog: log.New(io.Discard, "", 0),
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == "/healthz" {
-				writer.Header().Set("Content-Type", "application/json")
-				_ = json.NewEncoder(writer).Encode(wire.Health{Status: "ok"}) // the client is gone
-				return
-			}
-			if request.URL.Path == metricsPath && u.mayReadMetrics(request) {
-				u.Metrics.ServeHTTP(writer, request)
-				return
-			}
-			code := wire.CodeUnavailable
-			writer.Header().Set("Content-Type", wire.MediaTypeProblem)
-			writer.Header().Set("Retry-After", "1")
-			writer.WriteHeader(code.HTTPStatus())
-			_ = json.NewEncoder(writer).Encode(wire.Problem{
-				Type: "urn:dovetail:problem:" + string(code), Title: string(code), Status: code.HTTPStatus(), Detail: u.GetDetail(), Code: code, RetryAfterSeconds: 1,
-			})
-		}),
+	refuse := func(writer http.ResponseWriter, request *http.Request) {
+		c := &call{writer: writer, request: request, connection: getConnection(request)}
+		c.writeProblem(newProblem(wire.CodeUnavailable, "%s", u.GetDetail()))
 	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", refuse)
+	mux.HandleFunc(feedPath, refuse) // The pattern selects the answer to an event stream.
+	mux.HandleFunc("/healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", wire.MediaTypeJSON)
+		_ = json.NewEncoder(writer).Encode(wire.Health{Status: "ok"}) // the client is gone
+	})
+	mux.HandleFunc(metricsPath, func(writer http.ResponseWriter, request *http.Request) {
+		if u.mayReadMetrics(request) {
+			u.Metrics.ServeHTTP(writer, request)
+		} else {
+			refuse(writer, request)
+		}
+	})
+	server := &http.Server{ReadTimeout: time.Second, WriteTimeout: time.Second, ErrorLog: log.New(io.Discard, "", 0), Handler: mux}
 	descriptorLimit, _ := readDescriptorLimit() // After an error no connection is served, and New reports it.
 	connections := newConnectionTable(descriptorLimit, slog.New(slog.DiscardHandler))
 	connections.getRegistry = func() *registry.Registry { return u.Registry }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -32,6 +33,9 @@ func TestOnlyTheOwnerReadsMetricsWithoutALedger(t *testing.T) {
 		expectEqual(t, "status", f.request(owner, metricsPath, nil).status, http.StatusOK)
 		expectEqual(t, "status of another route", f.request(owner, "/v1/status", nil).status, http.StatusServiceUnavailable)
 		expectEqual(t, "status for a web page", f.request(owner, metricsPath, nil, "Origin", "https://example.org").status, http.StatusServiceUnavailable)
+	}
+	if body := f.readEventStream(local); !strings.Contains(body, "event: problem\n") {
+		t.Errorf("an event stream has %q, expected a problem event", body)
 	}
 	for _, other := range []*client.Endpoint{f.connectTLS(nil), f.connectTLS(f.secrets.Firms[0].Access), f.connectTLS(f.secrets.Firms[1].Payment)} {
 		expectEqual(t, "status for another caller", f.request(other, metricsPath, nil).status, http.StatusServiceUnavailable)

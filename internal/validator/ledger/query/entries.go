@@ -58,18 +58,9 @@ func (r *historyReader) readTransfer(row *execution.EntryRow, transfer *protocol
 
 // GetEntry returns the entry with key and the head at which it read. It returns the head with ErrNotFound
 // too. If IsBlockUnavailable holds for its error, the entry exists.
-func (q *Reader) GetEntry(key protocol.TransferKey) (*Entry, *execution.Head, error) {
-	return q.getEntry(key, false)
-}
-
-// GetLocalEntry is GetEntry, but returns ErrArchived where that would wait for the archive.
-func (q *Reader) GetLocalEntry(key protocol.TransferKey) (*Entry, *execution.Head, error) {
-	return q.getEntry(key, true)
-}
-
-func (q *Reader) getEntry(key protocol.TransferKey, isLocalOnly bool) (entry *Entry, head *execution.Head, err error) {
+func (q *Reader) GetEntry(key protocol.TransferKey) (entry *Entry, head *execution.Head, err error) {
 	entry, err = readHistory(q, func(r *historyReader) (*Entry, error) {
-		head, r.isLocalOnly = r.head, isLocalOnly
+		head = r.head
 		row, rowNumber, err := r.findEntryRow(key)
 		if err != nil {
 			return nil, err
@@ -77,6 +68,11 @@ func (q *Reader) getEntry(key protocol.TransferKey, isLocalOnly bool) (entry *En
 		return r.readVerifiedEntry(key, rowNumber, row)
 	})
 	return entry, head, err
+}
+
+// GetLocalEntry is GetEntry, but returns ErrArchived where that would wait for the archive.
+func (q *Reader) GetLocalEntry(key protocol.TransferKey) (*Entry, *execution.Head, error) {
+	return q.WithArchiveHook(refuseArchive).GetEntry(key)
 }
 
 // HasEntry reports whether key has a position. It never reads the archive, and reports false after a read error.

@@ -67,7 +67,7 @@ func (r *historyReader) findFeedRows(firm protocol.FirmID, start Cursor, limit i
 					return found, false
 				}
 			}
-			if next = group[len(group)-1] + 1; len(found.cursors) > 1 && r.isPageOverdue(startTime, next) {
+			if next = group[len(group)-1] + 1; len(found.cursors) > 1 && r.isPageOverdue(startTime) {
 				return found, true
 			}
 		}
@@ -80,7 +80,7 @@ func (r *historyReader) findFeedRows(firm protocol.FirmID, start Cursor, limit i
 // readFeedChunks returns up to limit movements from start on of each chunk, given its posting.
 func (r *historyReader) readFeedChunks(firm protocol.FirmID, start Cursor, chunkEnds []Cursor, limit int) []feedRows {
 	chunks := make([]feedRows, len(chunkEnds))
-	err := r.readEach(len(chunks), chunkEnds[0], func(r *historyReader, position int) error {
+	read := func(r *historyReader, position int) error {
 		chunk, lastRow, first := &chunks[position], chunkEnds[position].GetRowNumber(), start
 		if position > 0 {
 			first = chunkEnds[position-1] + 1
@@ -92,7 +92,13 @@ func (r *historyReader) readFeedChunks(firm protocol.FirmID, start Cursor, chunk
 				return len(chunk.cursors) < limit
 			})
 		return nil
-	})
+	}
+	var err error
+	if len(chunks) == 1 {
+		err = read(r, 0)
+	} else {
+		err = r.readEach(0, len(chunks), read)
+	}
 	if err != nil {
 		return []feedRows{{err: err}}
 	}

@@ -42,8 +42,6 @@ type historyReader struct {
 	floorHeight uint64
 	floorCursor Cursor // at which the block after the floor starts
 	readAhead   history.ReadAhead
-	// isLocalOnly makes a read of a history segment fail with ErrArchived.
-	isLocalOnly bool
 	// block is the row of blockHeight, which was read last.
 	blockHeight uint64
 	block       *index.BlockRow
@@ -76,6 +74,11 @@ func (q *Reader) HandleSlowArchiveReads(handle func() (finish func())) {
 
 // readSegments returns the result of read, whose errors become ErrHistoryUnavailable.
 func readSegments[Result any](q *Reader, read func(context.Context, *history.History) (Result, error)) (result Result, err error) {
+	if q.archiveHook != nil {
+		if err := q.archiveHook(); err != nil {
+			return result, err
+		}
+	}
 	defer q.readCount.Add(-1)
 	maxHistoryReads := historyReadsPerRequest * archive.GetReadClass(q.config.Context).GetMaxConcurrentReads()
 	if q.readCount.Add(1) > int64(maxHistoryReads) {
@@ -119,9 +122,6 @@ func (r *historyReader) readTimestamp(height uint64) (protocol.Time, error) {
 
 // findArchivedHeight returns the height of the block that has a row below the floor, and leaves its row in r.block.
 func (r *historyReader) findArchivedHeight(rowNumber uint64) (height uint64, err error) {
-	if r.isLocalOnly {
-		return 0, ErrArchived
-	}
 	if r.block.FirstRow <= rowNumber && rowNumber < r.block.EndRow {
 		return r.blockHeight, nil
 	}
@@ -281,20 +281,27 @@ func (r *historyReader) listCursors(key protocol.AccountID, start, end Cursor, l
 	return append(cursors, local...), err
 }
 
-// readEach calls read for each index below count. If first, the lowest cursor that they need, is below the floor, the calls
-// overlap, each with its own reader.
-func (r *historyReader) readEach(count int, first Cursor, read func(r *historyReader, index int) error) error {
-	if first >= r.floorCursor {
-		for index := range count {
-			if err := read(r, index); err != nil {
-				return err
-			}
+func refuseArchive() error { return ErrArchived }
+
+// readLocalPrefix calls read for each index below count until one needs a history segment, and returns the number that have succeeded.
+func (r *historyReader) readLocalPrefix(count int, read func(r *historyReader, index int) error) (int, error) {
+	local := *r
+	local.reader = r.reader.WithArchiveHook(refuseArchive)
+	for index := range count {
+		if err := read(&local, index); errors.Is(err, ErrArchived) {
+			return index, nil
+		} else if err != nil {
+			return 0, err
 		}
-		return nil
 	}
+	return count, nil
+}
+
+// readEach calls read for each index from first to before end. The calls overlap, each with its own reader.
+func (r *historyReader) readEach(first, end int, read func(r *historyReader, index int) error) error {
 	reads, ctx := errgroup.WithContext(r.config.Context)
 	reads.SetLimit(parallelHistoryReads)
-	for index := range count {
+	for index := first; index < end; index++ {
 		reads.Go(func() error {
 			if ctx.Err() != nil {
 				return ErrClosed

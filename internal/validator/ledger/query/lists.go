@@ -94,7 +94,7 @@ func (r *historyReader) scanList(start, end Cursor, limit int, mayBeListed func(
 			}
 			cursors = append(cursors, cursor)
 		}
-		if firstRow, next = endRow, index.NewCursor(endRow, execution.SideDebit); r.isPageOverdue(startTime, next) {
+		if firstRow, next = endRow, index.NewCursor(endRow, execution.SideDebit); r.isPageOverdue(startTime) {
 			return cursors, next, nil
 		}
 	}
@@ -124,7 +124,7 @@ func (r *historyReader) readList(list protocol.AccountID, start Cursor, limit in
 		return nil, err
 	}
 	entries := make([]*Entry, len(cursors))
-	count, err := r.readPageElements(len(cursors), func(index int) Cursor { return cursors[index] }, func(r *historyReader, index int) error {
+	count, err := r.readPageElements(len(cursors), func(r *historyReader, index int) error {
 		row, err := r.readRow(cursors[index].GetRowNumber())
 		if err == nil {
 			entries[index], err = r.readEntry(row)

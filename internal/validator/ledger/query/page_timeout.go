@@ -6,9 +6,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// isPageOverdue reports whether a step that began at startTime should not read the history segment of cursor.
-func (r *historyReader) isPageOverdue(startTime time.Time, cursor Cursor) bool {
-	return cursor < r.floorCursor && r.config.FeedPageTimeout > 0 && time.Since(startTime) > r.config.FeedPageTimeout
+// isPageOverdue reports whether a step that began at startTime should end its page.
+func (r *historyReader) isPageOverdue(startTime time.Time) bool {
+	return r.config.FeedPageTimeout > 0 && time.Since(startTime) > r.config.FeedPageTimeout
 }
 
 // listPageCursors returns the postings of key from start to before end for a page of up to limit, and next, at which the following
@@ -26,21 +26,25 @@ func (r *historyReader) listPageCursors(key protocol.AccountID, start, end Curso
 			return cursors, max(start, end), err
 		}
 		last := len(cursors) - 1
-		if start = cursors[last] + 1; last == limit || r.isPageOverdue(startTime, start) {
+		if start = cursors[last] + 1; last == limit || r.isPageOverdue(startTime) {
 			return cursors[:last], cursors[last], nil
 		}
 	}
 }
 
-// readPageElements is readEach for the count elements of a page, whose cursors do not decrease. It returns the number of leading
-// ones that it has read before the page was overdue, which is at least one.
-func (r *historyReader) readPageElements(count int, getCursor func(index int) Cursor, read func(r *historyReader, index int) error) (int, error) {
+// readPageElements calls read for leading elements of a page of count, and returns their number, which is at least one. Any element may
+// need a history segment, such as the settlement of an old payment. The page ends before that one, or else once it is overdue.
+func (r *historyReader) readPageElements(count int, read func(r *historyReader, index int) error) (int, error) {
 	const stepLength = 2 * parallelHistoryReads
-	for first, startTime := 0, time.Now(); first < count; first += stepLength {
-		if first > 0 && r.isPageOverdue(startTime, getCursor(first)) {
+	localCount, err := r.readLocalPrefix(count, read)
+	if err != nil || localCount > 0 && r.config.FeedPageTimeout > 0 {
+		return localCount, err
+	}
+	for first, startTime := localCount, time.Now(); first < count; first += stepLength {
+		if first > 0 && r.isPageOverdue(startTime) {
 			return first, nil
 		}
-		if err := r.readEach(min(stepLength, count-first), getCursor(first), func(r *historyReader, offset int) error { return read(r, first+offset) }); err != nil {
+		if err := r.readEach(first, min(first+stepLength, count), read); err != nil {
 			return 0, err
 		}
 	}
@@ -50,7 +54,7 @@ func (r *historyReader) readPageElements(count int, getCursor func(index int) Cu
 // readMovementPage returns the page of the movements at cursors. next follows them, and is at least end if no movement does.
 func (r *historyReader) readMovementPage(cursors []Cursor, next, end Cursor, read func(r *historyReader, index int) (Movement, error)) (MovementPage, error) {
 	movements := make([]Movement, len(cursors))
-	count, err := r.readPageElements(len(cursors), func(index int) Cursor { return cursors[index] }, func(r *historyReader, index int) (err error) {
+	count, err := r.readPageElements(len(cursors), func(r *historyReader, index int) (err error) {
 		movements[index], err = read(r, index)
 		return err
 	})

@@ -14,7 +14,7 @@ func (r *historyReader) readBalanceBefore(account protocol.AccountID, accounts *
 // end is below the floor, and then fills only the leading accounts, whose number it returns, once the page is overdue.
 func (r *historyReader) fillBalances(accounts []Account, end Cursor) (int, error) {
 	if end < r.floorCursor {
-		return r.readPageElements(len(accounts), func(int) Cursor { return end }, func(r *historyReader, index int) error {
+		return r.readPageElements(len(accounts), func(r *historyReader, index int) error {
 			// An account that has never moved needs no read of the archive.
 			if current, _, err := r.config.FindBalance(accounts[index].ID); err != nil || !current.Exists {
 				return err

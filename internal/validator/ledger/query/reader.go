@@ -36,7 +36,7 @@ type Config struct {
 	Blocks      *blocklog.Log
 	Accumulator *accumulator.Tree
 
-	// FeedPageTimeout, unless 0, is the time after which a page of a feed, statement or list starts no further reads of history segments.
+	// FeedPageTimeout, unless 0, is the time after which a page of a feed, statement or list starts no further reads.
 	FeedPageTimeout time.Duration
 
 	GetHead func() *execution.Head
@@ -64,6 +64,13 @@ type Config struct {
 
 // Reader is safe for concurrent use. Values that it returns must not be modified.
 type Reader struct {
+	*readerState
+	// archiveHook is that of WithArchiveHook, or nil.
+	archiveHook func() error
+}
+
+// readerState is what a Reader shares with the results of its WithArchiveHook.
+type readerState struct {
 	config Config
 
 	entryTrees      entryTreeCache
@@ -76,4 +83,10 @@ type Reader struct {
 }
 
 // NewReader returns a Reader with empty caches.
-func NewReader(config Config) *Reader { return &Reader{config: config} }
+func NewReader(config Config) *Reader { return &Reader{readerState: &readerState{config: config}} }
+
+// WithArchiveHook returns a Reader with the caches and limits of q, which calls hook before each read of a history segment. An error
+// of hook replaces that read. The calls may be concurrent, and end before the method that causes them returns.
+func (q *Reader) WithArchiveHook(hook func() error) *Reader {
+	return &Reader{readerState: q.readerState, archiveHook: hook}
+}
