@@ -239,6 +239,13 @@ func TestFleetRotationRegistersOnlyInstalledKeysAndResumes(t *testing.T) {
 		if validator.Keys.Signing != results[index].SigningKey || validator.Keys.Signing == oldKey {
 			t.Errorf("validator %d has signing key %s, expected the new key %s", index, validator.Keys.Signing, results[index].SigningKey)
 		}
+		hasNewKey := func(height uint64) bool {
+			snapshot := require.Value(f.newReader(f.urls[0]).GetSnapshot(newContext(t), f.genesis.Parameters.GetEpoch(height)))
+			return snapshot.Validators[index].Keys.Signing == results[index].SigningKey
+		}
+		if height := results[index].FirstHeight; !hasNewKey(height) || hasNewKey(height-1) && !results[index].WasRegistered {
+			t.Errorf("validator %d has first_height %d, expected the first height with its new key", index, height)
+		}
 		for _, directory := range []string{f.getPath("firm-0/validators/%d", index), f.getPath("fleet/nodes/v%d/keys", index)} {
 			endorsements := require.Value(filepath.Glob(directory + "/endorsement-*"))
 			if signingKeys := require.Value(keys.ListSigningKeys(directory)); len(signingKeys) != 2 || len(endorsements) != 1 {

@@ -210,8 +210,10 @@ func newFleetCheckStopCommand() *cobra.Command {
 		Use:   "check-stop NAME...",
 		Short: "Say whether it is safe to stop the named nodes now",
 		Long: `Say whether it is safe to stop the named nodes together, now. It is safe if another healthy validator of
-the firm remains, --min-stake-percent of stake stays reachable from all of those, each healthy observer
-keeps a validator, and the last healthy observer keeps running. The answer is not a lock.
+the firm remains, --min-stake-percent of stake stays reachable from all of those, over two thirds of it
+has voted in the last 32 blocks, each healthy observer keeps a validator, and the last healthy observer
+keeps running. The stake must also suffice after each pending change and scheduled protocol version.
+The answer is not a lock.
 
 Exit status: 0 if it is safe; 2 if not; 1 for invalid input.`,
 		Example: "  dovetail fleet check-stop fra-1 --wait 5m " + fleetExampleFlags,

@@ -84,18 +84,18 @@ func (f *fleetRotation) run(command *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
-	f.rotation.NetworkName = genesis.Parameters.NetworkName
+	f.rotation.Parameters = &genesis.Parameters
 	f.rotation.InstallKeys = func(ctx context.Context, validator *fleet.Node, paths []string) error {
 		install := exec.CommandContext(ctx, f.installProgram, append([]string{validator.Name, validator.Host}, paths...)...)
 		install.Stdout, install.Stderr = command.ErrOrStderr(), command.ErrOrStderr()
 		return install.Run()
 	}
-	f.rotation.RegisterKeys = func(ctx context.Context, validator *protocol.Validator, registration *keys.RegistrationFile) error {
+	f.rotation.RegisterKeys = func(ctx context.Context, validator *protocol.Validator, registration *keys.RegistrationFile) (uint64, error) {
 		ctx, cancel := context.WithTimeout(ctx, registryCommandTimeout)
 		defer cancel()
 		payload := codec.Encode(&protocol.Administration{Actions: []protocol.Action{buildRotationAction(rules, validator, registration)}})
-		_, err := ledger.SendOperation(ctx, protocol.Operation{ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: payload})
-		return err
+		outcome, err := ledger.SendOperation(ctx, protocol.Operation{ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: payload})
+		return outcome.Position.Height, err
 	}
 	return f.rotation.Run(command.Context(), validators, statuses, registry, func(result fleet.RotationResult) {
 		// cli.Execute reports a failed write.
@@ -104,7 +104,8 @@ func (f *fleetRotation) run(command *cobra.Command, names []string) error {
 			if result.WasRegistered {
 				verb = "already has"
 			}
-			fmt.Fprintf(output, "%s: validator %d %s signing key %s\n", result.Name, result.Validator, verb, result.SigningKey)
+			fmt.Fprintf(output, "%s: validator %d %s signing key %s; its old keys are unused from height %d\n",
+				result.Name, result.Validator, verb, result.SigningKey, result.FirstHeight)
 		})
 	})
 }

@@ -16,16 +16,16 @@ import (
 
 // Rotation replaces the keys of several validators. A repeated run with the same RegistrationDirectory completes an interrupted one.
 type Rotation struct {
-	NetworkName string
-	Firm        protocol.FirmID
+	Parameters *protocol.Parameters
+	Firm       protocol.FirmID
 	// FirmDirectory has the validators' key directories, which get the new key sets.
 	FirmDirectory string
 	// RegistrationDirectory gets one registration file for each validator.
 	RegistrationDirectory string
 	// InstallKeys copies the files at paths into the key directory on the validator's host.
 	InstallKeys func(ctx context.Context, validator *Node, paths []string) error
-	// RegisterKeys returns once the replacement of the keys of validator has settled.
-	RegisterKeys func(ctx context.Context, validator *protocol.Validator, registration *keys.RegistrationFile) error
+	// RegisterKeys returns the height at which the replacement of the keys of validator has settled.
+	RegisterKeys func(ctx context.Context, validator *protocol.Validator, registration *keys.RegistrationFile) (height uint64, err error)
 }
 
 // RotationResult describes a validator whose new keys are registered.
@@ -33,6 +33,8 @@ type RotationResult struct {
 	Name       string               `json:"name"`
 	Validator  protocol.ValidatorID `json:"validator"`
 	SigningKey protocol.PublicKey   `json:"signing_key"`
+	// FirstHeight is the boundary from which the validator needs none of its old keys. With WasRegistered, it may be an earlier one.
+	FirstHeight uint64 `json:"first_height"`
 	// WasRegistered reports that an earlier run registered the keys.
 	WasRegistered bool `json:"already_registered"`
 }
@@ -66,12 +68,16 @@ func (r *Rotation) Run(ctx context.Context, validators []*Node, statuses []*Node
 	}
 	// A firm's work limit for one block may allow only one rotation.
 	for _, step := range steps {
+		height := registry.Height
 		if !step.isRegistered() {
-			if err := r.RegisterKeys(ctx, step.validator, step.registration); err != nil {
+			if height, err = r.RegisterKeys(ctx, step.validator, step.registration); err != nil {
 				return fmt.Errorf("%s: register the keys: %w; run the same command again to continue", step.node.Name, err)
 			}
 		}
-		onResult(RotationResult{Name: step.node.Name, Validator: step.validator.ID, SigningKey: step.registration.Keys.Signing, WasRegistered: step.isRegistered()})
+		onResult(RotationResult{
+			Name: step.node.Name, Validator: step.validator.ID, SigningKey: step.registration.Keys.Signing, WasRegistered: step.isRegistered(),
+			FirstHeight: r.Parameters.GetFirstHeight(r.Parameters.GetEpoch(height) + 2),
+		})
 	}
 	return nil
 }
@@ -120,7 +126,7 @@ func (r *Rotation) installStep(ctx context.Context, step *rotationStep) (err err
 	registrationPath := filepath.Join(r.RegistrationDirectory, step.node.Name+".json")
 	step.registration, err = inputfile.ReadPublicFile(registrationPath, keys.ParseRegistration)
 	if errors.Is(err, fs.ErrNotExist) {
-		step.registration, _, err = keys.AddKeySet(step.keyDirectory, r.NetworkName, registrationPath)
+		step.registration, _, err = keys.AddKeySet(step.keyDirectory, r.Parameters.NetworkName, registrationPath)
 	}
 	if err != nil || step.isRegistered() {
 		return err

@@ -14,11 +14,11 @@ import (
 // newStopCheck stops v0 of the firm's healthy validators v0 to v2, which have 10% each. Validators 3 and 4 of another firm have 5% and
 // 65%. The observer at index 3 of statuses follows v0 and v1.
 func newStopCheck() *stopCheck {
-	check := &stopCheck{minStakePercent: 80}
+	check := &stopCheck{minStakePercent: 80, versions: new(client.Versions), voters: protocol.Bitmap{0b11111}}
 	for index, stake := range []uint64{10, 10, 10, 5, 65} {
 		check.current = append(check.current, protocol.Validator{ID: protocol.ValidatorID(index), Firm: protocol.FirmID(index / 3), Stake: stake})
 	}
-	check.pending = slices.Clone(check.current)
+	check.next, check.pending = slices.Clone(check.current), slices.Clone(check.current)
 	for index := range 3 {
 		entry := &Node{Name: fmt.Sprint("v", index), Host: fmt.Sprint("v", index)}
 		check.statuses = append(check.statuses, &NodeStatus{
@@ -31,6 +31,17 @@ func newStopCheck() *stopCheck {
 	})
 	check.stopped = []*Node{{Host: "v0"}}
 	return check
+}
+
+// scheduleVersion schedules a protocol version that the validators with unreadyIDs lack.
+func (c *stopCheck) scheduleVersion(unreadyIDs ...protocol.ValidatorID) {
+	c.versions.Pending = &client.PendingActivation{Activation: protocol.Activation{Upgrade: protocol.Upgrade{Version: protocol.Version5}}}
+	c.versions.UnreadyFirms = []client.UnreadyFirm{{Validators: unreadyIDs}}
+}
+
+// followAlias makes the observer follow only a URL that the inventory lacks, whose validator has named id.
+func (c *stopCheck) followAlias(id *protocol.ValidatorID) {
+	c.statuses[3].Diagnosis.Observer.Validators = []wire.ObservedValidator{{URL: "https://alias", Validator: id}}
 }
 
 func TestStopDecision(t *testing.T) {
@@ -54,6 +65,15 @@ func TestStopDecision(t *testing.T) {
 		{"stopped validator is cut off", func(c *stopCheck) { c.statuses[0].Diagnosis.UnreachableValidators = []protocol.ValidatorID{1, 2, 3, 4} }, ""},
 		{"pending stake increase", func(c *stopCheck) { c.pending[0].Stake = 30 }, "75.0% of the stake after the pending changes"},
 		{"pending validator", func(c *stopCheck) { c.pending = append(c.pending, protocol.Validator{ID: 5, Firm: 2, Stake: 20}) }, "75.0% of the stake after"},
+		{"stake of only the next epoch", func(c *stopCheck) { c.next[0].Stake = 30 }, "75.0% of the next epoch's stake"},
+		{"reachable stake does not vote", func(c *stopCheck) { c.voters = protocol.Bitmap{0b01111} }, "voted in the last 32 blocks hold 25.0% of stake"},
+		{"a quorum votes without a distant validator", func(c *stopCheck) { c.voters = protocol.Bitmap{0b10001} }, ""},
+		{"scheduled version", func(c *stopCheck) { c.scheduleVersion(2, 3) }, "75.0% of stake under the scheduled protocol version 5"},
+		{"scheduled version with a margin", func(c *stopCheck) { c.scheduleVersion(3) }, ""},
+		{"upgrade for a scheduled version", func(c *stopCheck) { c.scheduleVersion(0, 2, 3) }, ""},
+		{"observer has an alias of the stopped validator", func(c *stopCheck) { c.followAlias(new(protocol.ValidatorID(0))) }, "observer o would have no healthy validator"},
+		{"observer has an alias of another validator", func(c *stopCheck) { c.followAlias(new(protocol.ValidatorID(1))) }, ""},
+		{"observer has an unknown validator", func(c *stopCheck) { c.followAlias(nil) }, "observer o would have no healthy validator"},
 		{"last ingress", func(c *stopCheck) { c.statuses[1].Problem, c.statuses[2].Problem = "down", "down" }, "no healthy validator would remain"},
 		{"another firm's validator", func(c *stopCheck) { *c.statuses[2].Diagnosis.Validator = 4 }, "v2 to firm 1, expected one firm"},
 		{"observer's last validator", func(c *stopCheck) { c.statuses[3].Diagnosis.Observer.Validators[1].Problem = "refused" }, "observer o would have no healthy validator"},
