@@ -97,7 +97,7 @@ func (f *fleetRotation) run(command *cobra.Command, names []string) error {
 		outcome, err := ledger.SendOperation(ctx, protocol.Operation{ID: client.NewTransferID(), Kind: protocol.OperationAdministration, Payload: payload})
 		return outcome.Position.Height, err
 	}
-	return f.rotation.Run(command.Context(), validators, statuses, registry, func(result fleet.RotationResult) {
+	err = f.rotation.Run(command.Context(), validators, statuses, registry, func(result fleet.RotationResult) {
 		// cli.Execute reports a failed write.
 		_ = cli.Print(command, result, func(output io.Writer) {
 			verb := "registered"
@@ -108,4 +108,5 @@ func (f *fleetRotation) run(command *cobra.Command, names []string) error {
 				result.Name, result.Validator, verb, result.SigningKey, result.FirstHeight)
 		})
 	})
+	return sendState{advice: "run the same command again"}.classifyError(err)
 }
