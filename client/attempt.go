@@ -205,7 +205,13 @@ func (a *attempt) applyReport(index int, report *Outcome, isTrusted bool, now ti
 		return
 	}
 	s := reported.submission
-	if isTrusted {
+	if isTrusted && report.Status == StatusExpired && s.client.hasExpired(report.Key(), report.LedgerTime) && a.needsExpiryConfirmation(reported, now) {
+		reported.needsOwnValidator = true
+		// Like a retryable refusal, this only undoes recordAttempt.
+		s.applyReport(reported, &Outcome{
+			TransferIndex: report.TransferIndex, Firm: report.Firm, ID: report.ID, Height: report.Height, LedgerTime: report.LedgerTime, Status: StatusRefused, Code: CodeUnavailable,
+		})
+	} else if isTrusted {
 		s.applyReport(reported, report)
 	}
 	if reported.isDone() {
@@ -242,6 +248,17 @@ func (a *attempt) applyReport(index int, report *Outcome, isTrusted bool, now ti
 	if a.unreportedCounts[index] == 0 {
 		a.releaseItem(reported, report.Code.IsRetryable() || report.Status == StatusPending, now)
 	}
+}
+
+// needsExpiryConfirmation reports whether this is the first attempt to report an expiry of reported, and another of the firm's
+// validators can check that. An absence has no proof, so one wrong bit in a validator's index could invite a second payment.
+func (a *attempt) needsExpiryConfirmation(reported *item, now time.Time) bool {
+	if reported.expiryAttempt == nil && slices.ContainsFunc(a.dispatcher.validators, func(other *validator) bool {
+		return other != a.validator && !other.isFallback && !other.hasFailed(now)
+	}) {
+		reported.expiryAttempt = a
+	}
+	return reported.expiryAttempt == a
 }
 
 // recordFailure pauses a validator that lacks capacity, and avoids one that failed otherwise.

@@ -115,7 +115,7 @@ func TestSendAcceptsOnlyDefiniteOutcomes(t *testing.T) {
 		"refusal after overload":        {[]step{answerProblem(client.Problem{Code: client.CodeOverloaded}), unknownAccount}, "refused unknown_credit_account"},
 		"refusal after a lost response": {[]step{abortResponse, unknownAccount, answerSettled}, "settled "},
 		"refusal after a proxy error":   {[]step{answerProxyError, unknownAccount, answerSettled}, "settled "},
-		"revocation after pending":      {[]step{answerPending, answerRefusal(client.CodeUnauthorizedKey), answerExpired(1 << 60)}, "expired "},
+		"revocation after pending":      {[]step{answerPending, answerRefusal(client.CodeUnauthorizedKey), answerExpired(1 << 60), answerExpired(1 << 60)}, "expired "},
 		"conflict after pending":        {[]step{answerPending, answerRefusal(client.CodeIDConflict)}, "refused id_conflict"},
 		"outcome of another ID":         {[]step{answerJSON(client.Outcome{ID: protocol.TransferID{2}, Status: client.StatusRejected}), answerSettled}, "settled "},
 		"expiry before its time":        {[]step{answerExpired(1), answerSettled}, "settled "},
@@ -129,7 +129,7 @@ func TestSendAcceptsOnlyDefiniteOutcomes(t *testing.T) {
 			if actual := fmt.Sprint(outcome.Status, " ", outcome.Code); actual != test.expected || isOutcomeError == (outcome.Status == client.StatusSettled) {
 				t.Errorf("outcome is %q with error %v, expected %q", actual, err, test.expected)
 			}
-			if expected := fmt.Sprint([]int{0, 1, 2}[:len(test.steps)]); fmt.Sprint(validators.servers) != expected {
+			if expected := fmt.Sprint([]int{0, 1, 2, 1}[:len(test.steps)]); fmt.Sprint(validators.servers) != expected {
 				t.Errorf("requests went to validators %v, expected %s", validators.servers, expected)
 			}
 			for _, body := range validators.bodies {

@@ -78,6 +78,8 @@ type item struct {
 	// needsOwnValidator is set after an answer from another firm's validator that could not be verified. Other
 	// fallbacks are then asked only while all of the firm's own have failed.
 	needsOwnValidator bool
+	// expiryAttempt is the first that reported StatusExpired.
+	expiryAttempt *attempt
 }
 
 func (i *item) isDone() bool { return i.pendingCount == 0 || i.submission.isAbandoned }

@@ -15,9 +15,6 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 )
 
-// maxResponseBytes bounds a response that is decoded as one value.
-const maxResponseBytes = 256 << 20
-
 // Endpoint makes single requests to one validator, with no retry and no state. Most programs need
 // Client instead. An error response is returned as a *Problem.
 type Endpoint struct {
@@ -103,18 +100,7 @@ func (e *Endpoint) Get(ctx context.Context, path string, query url.Values, resul
 		return err
 	}
 	defer response.Body.Close()
-	return decodeResponse(response, result)
-}
-
-func decodeResponse(response *http.Response, result any) error {
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
-	if err == nil {
-		err = strictjson.UnmarshalResponse(body, result)
-	}
-	if err != nil {
-		return fmt.Errorf("read %s: %w", response.Request.URL, err)
-	}
-	return nil
+	return decodeResponse(response, path, result)
 }
 
 func (e *Endpoint) get(ctx context.Context, path string, query url.Values, accept string) (*http.Response, error) {
@@ -163,10 +149,10 @@ func (e *Endpoint) checkResponse(response *http.Response, method string) error {
 	if response.StatusCode/100 == 2 {
 		return nil
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
 	problem := new(Problem)
 	// An error page of a proxy is no Problem: it does not show that the validator accepted nothing.
-	if err != nil || response.Header.Get("Content-Type") != MediaTypeProblem || strictjson.UnmarshalResponse(body, problem) != nil || problem.Code == "" {
+	if err != nil || response.Header.Get("Content-Type") != MediaTypeProblem || strictjson.UnmarshalBoundedResponse(body, problem) != nil || problem.Code == "" {
 		return fmt.Errorf("%s %s: unexpected response %s: %.200q", method, response.Request.URL, response.Status, body)
 	}
 	return problem

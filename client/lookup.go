@@ -24,7 +24,7 @@ func (c *Client) LookUpTransfers(ctx context.Context, firm protocol.FirmID, ids 
 	request := read{client: c, path: fmt.Sprintf("/v1/firms/%d/lookup", firm), query: url.Values{}, body: body, mediaType: MediaTypeJSON, isStreamed: true}
 	request.consume = func(response *http.Response) error {
 		result = new(LookupResponse)
-		return decodeResponse(response, result)
+		return decodeResponse(response, request.path, result)
 	}
 	if err := request.run(ctx); err != nil {
 		return nil, err

@@ -53,6 +53,8 @@ type model struct {
 
 type modelValidator struct {
 	isFrozen bool
+	// applyDelay is the time from a block's certificate until it applies that.
+	applyDelay time.Duration
 	// isMute accepts transfers and applies blocks, but none of its transfers reaches a block.
 	isMute bool
 	// isCutOff is isMute, and applies no block.
@@ -61,6 +63,8 @@ type modelValidator struct {
 	isUndelivering bool
 	// lagBlocks is the number of blocks by which it applies each block late. claimedHeight, if above 0, replaces its height in /readyz.
 	lagBlocks, claimedHeight uint64
+	// announcesEarly adds 1 to its height in /readyz, and answers the read of that block once it exists.
+	announcesEarly bool
 	// outcomeDelay is the time from a block to its outcomes.
 	outcomeDelay time.Duration
 	// broadcastDelay is added to modelCutoff, and headerDelay to the round trip of a block's read.
@@ -152,7 +156,9 @@ func (m *model) certifyBlock() {
 	m.height++
 	count := 0
 	for _, v := range m.validators {
-		if !v.isCutOff {
+		if height := m.height; v.applyDelay > 0 {
+			m.schedule(v.applyDelay, func() { v.height = height })
+		} else if !v.isCutOff {
 			v.height = max(v.height, m.height-v.lagBlocks)
 		}
 		endLength := max(len(v.queue)-cmp.Or(v.blockLimit, len(v.queue)), 0)
@@ -191,6 +197,9 @@ func (m *model) RoundTrip(request *http.Request) (*http.Response, error) {
 	defer m.mutex.Unlock()
 	if !m.waitUntil(ctx, func() bool { return !v.isFrozen }) {
 		return nil, ctx.Err()
+	}
+	if text, isBlock := strings.CutPrefix(request.URL.Path, "/v1/blocks/"); isBlock && v.announcesEarly {
+		m.waitUntil(ctx, func() bool { return m.height >= require.Value(strconv.ParseUint(text, 10, 64)) })
 	}
 	var lines bytes.Buffer
 	encoder, response := json.NewEncoder(&lines), &http.Response{StatusCode: http.StatusOK, Request: request, Body: io.NopCloser(&lines)}
@@ -235,6 +244,8 @@ func (v *modelValidator) answerRead(path string) any {
 		return modelGenesis
 	case path == "/v1/status":
 		return client.Status{Height: v.height}
+	case path == "/readyz" && v.announcesEarly:
+		return client.Health{Height: v.height + 1}
 	case path == "/readyz":
 		return client.Health{Height: cmp.Or(v.claimedHeight, v.height)}
 	default:

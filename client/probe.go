@@ -14,6 +14,9 @@ type heightClaim struct {
 	isVerifying bool
 }
 
+// maxClaimChecks is the number of check intervals by which a verified block is dated before its verification, at most.
+const maxClaimChecks = 2
+
 // startProbe asks a validator for its readiness and height, unless a probe is open.
 func (d *dispatcher) startProbe(v *validator, now time.Time) {
 	if !v.probeTime.IsZero() {
@@ -59,7 +62,12 @@ func (d *dispatcher) finishProbe(v *validator, health *Health, err error) {
 }
 
 func (d *dispatcher) observeHeight(v *validator, height uint64, probeTime, now time.Time) {
-	v.blocks.observeHeight(height, now)
+	if v.isFallback {
+		// An overstated height that never grows would hide each block that skips the validator's transfers.
+		v.blocks.observeHeight(min(height, d.head.height+1), now)
+	} else {
+		v.blocks.observeHeight(height, now)
+	}
 	lag := d.head.getLag(height, probeTime)
 	v.lag = lag
 	v.delay.addSample(now.Sub(probeTime)+lag, now)
@@ -85,7 +93,8 @@ func (d *dispatcher) verifyClaim(v *validator, claim heightClaim) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if header != nil {
-		d.head.observeHeight(header.Height, claim.time)
+		// The fallback may have announced the block before it existed, and held back the read until then.
+		d.head.observeHeight(header.Height, getLater(claim.time, time.Now().Add(-maxClaimChecks*d.timing.checkInterval)))
 	}
 	v.claim = heightClaim{}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ func readJSON[T any](ctx context.Context, request read, getHeight func(*T) uint6
 	var result *T
 	request.mediaType, request.consume = MediaTypeJSON, func(response *http.Response) error {
 		result = new(T)
-		return decodeResponse(response, result)
+		return decodeResponse(response, request.path, result)
 	}
 	err := request.run(ctx)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
@@ -94,14 +95,30 @@ func (c *Client) GetTransfer(ctx context.Context, key protocol.TransferKey) (*Tr
 		absent.Height, absent.LedgerTime = record.Height, record.LedgerTime
 	}
 	c.mutex.Lock()
-	if c.hasExpired(key, absent.LedgerTime) {
-		record, err = &absent, nil
-	}
+	isExpired := c.hasExpired(key, absent.LedgerTime)
 	c.mutex.Unlock()
+	if isExpired {
+		record, err = cmp.Or(c.findPositionElsewhere(ctx, key), &absent), nil
+	}
 	if err == nil {
 		c.recordReturnedRecord(record)
 	}
 	return record, err
+}
+
+// findPositionElsewhere asks the validator after the preferred one, and returns nil unless that has a position for key. See
+// attempt.needsExpiryConfirmation.
+func (c *Client) findPositionElsewhere(ctx context.Context, key protocol.TransferKey) *TransferRecord {
+	if len(c.endpoints) == 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+	defer cancel()
+	record, other := new(TransferRecord), &c.endpoints[(int(c.preferred.Load())+1)%len(c.endpoints)]
+	if other.Get(ctx, formatTransferPath(key), nil, record) != nil || record.Position.Height == 0 {
+		return nil
+	}
+	return record
 }
 
 // GetReceipt returns the proof of a transfer's position and result. Package verify checks it.

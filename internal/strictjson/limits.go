@@ -27,6 +27,14 @@ func UnmarshalBounded(data []byte, value any) error {
 	return Unmarshal(data, value)
 }
 
+// UnmarshalBoundedResponse is UnmarshalResponse with the checks of UnmarshalBounded, for a response of an untrusted server.
+func UnmarshalBoundedResponse(data []byte, value any) error {
+	if err := checkLimits(data); err != nil {
+		return err
+	}
+	return UnmarshalResponse(data, value)
+}
+
 func checkLimits(data []byte) error {
 	if len(data) <= maxValueBytes {
 		return nil

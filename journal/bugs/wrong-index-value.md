@@ -16,3 +16,6 @@
 - **Cost.** In `BenchmarkRound`, three alternating runs: a balance takes 71 to 86 µs instead of 23 to 24, and an entry 60 to 75 µs instead of 45 to 51. The first read of an idle account after each state reads that
   state's table, at 6 bytes for each account. The scrub does 2,000 lookups a second.
 - **Tests.** `TestWrongBalanceWithAValidChecksumIsNeverServed`, `TestWrongOutcomeWithAValidChecksumIsNeverServed`, `TestScrubFindsAnIDThatTheIndexHasLost`. `TestIDThatTheIndexHasLostIsNeverReportedAsUnused` is expected to fail.
+- **A second validator confirms an expiry.** `expired` is the one absence that tells a firm that it may pay again. The Go client, and so the commands and the connector, now repeats the first such report at another of the firm's validators, unless all
+  of those have failed. `GetTransfer` asks one too. That costs one request, and up to 250 ms. Test: `TestOneValidatorsWrongAbsenceNeverGivesExpired`.
+  Confirming each `not_found` was rejected: it is never final, a resubmission of its ID pays nothing, and the connector would make twice the lookups and wait for a frozen standby in each.

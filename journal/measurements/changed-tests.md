@@ -169,3 +169,4 @@ It failed 5 of 60 runs, because its flood had left before its last check. The mo
 | --- | --- | --- |
 | The API's archive fixture | Waits for a floor above the second segment, not at its end | At its end, the log still has that block, so `TestHandoffPageEndsBeforeAnUnavailableBlock` failed one run in five |
 | `TestSweepFindsAPaymentThatNoEntryConcerns` | Runs under version 5 | It asserts the delay after `resume_firm` that version 6 removes |
+| `TestSendAcceptsOnlyDefiniteOutcomes`, "revocation after pending" | One more request | A second validator confirms an expiry |
