@@ -52,6 +52,14 @@ func (f *Flow[T]) GetWeight() float64 { return f.weight }
 // Peek returns the flow's oldest item, or nil.
 func (f *Flow[T]) Peek() *Item[T] { return f.first }
 
+// GetOldestTime returns the EnqueueTime of the flow's first item, or the maximum duration if it is empty.
+func (f *Flow[T]) GetOldestTime() time.Duration {
+	if f.first == nil {
+		return math.MaxInt64
+	}
+	return f.first.EnqueueTime
+}
+
 // Queue is a weighted fair queue with one flow for each key. It keeps a few words for each key that it has
 // seen, so the set of keys must be bounded. The zero value is empty.
 type Queue[K comparable, T any] struct {

@@ -30,8 +30,6 @@ type QueuedTransaction struct {
 	// IsVerified reports that it was submitted here, with a signature check. Otherwise Forwarder sent it.
 	IsVerified bool
 	Forwarder  protocol.ValidatorID
-
-	isOwnOperation bool
 }
 
 // BuildBatch asks a worker to drop the transactions that are wrongly signed or can take no position, to

@@ -1,8 +1,6 @@
 package dataplane
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,22 +15,8 @@ const (
 	minFillTime, fillTimePerValidator, maxFillTime = 150 * time.Millisecond, 100 * time.Microsecond, 250 * time.Millisecond
 	shortBatchInterval                             = 50 * time.Millisecond
 
-	// The queue accepts what its rate sends in maxQueueWait, and at most maxQueuedBytes.
-	maxQueueWait, maxQueuedBytes = time.Second, 64 << 20
-	reservedQueueBytes           = maxQueuedBytes / 4
-	// maxOperationBytes of each firm may wait.
-	maxOperationBytes = 1 << 20
-	// After a halt, the accepted backlog starts at haltLimitFactor times the actual one, and falls by
-	// haltLimitDecay of each byte that leaves. So the usual load is accepted while the backlog drains.
-	haltLimitFactor, haltLimitDecay = 2, 0.25
-)
-
-// Retryable refusals, for use with errors.Is.
-var (
-	// ErrFirmQuota reports that one firm's backlog is over its share, while other firms are served.
-	ErrFirmQuota = errors.New("firm is over its quota")
-	// ErrOverloaded reports that the validator holds as many unbatched transactions as it can soon deliver.
-	ErrOverloaded = errors.New("validator is overloaded")
+	// While both wait, a sender's own firm has from minOwnShare to maxOwnShare of what it sends, and other firms the rest.
+	minOwnShare, maxOwnShare = 0.5, 0.9
 )
 
 // computeFillTime returns the time in which a sender should fill minBatchBytes, at any round interval.
@@ -46,50 +30,102 @@ func (e *environment) computeBatchInterval() time.Duration {
 	return min(max(roundInterval/8, min(shortBatchInterval, roundInterval/4)), e.computeFillTime())
 }
 
-// flowKey gives a firm's operations a flow of their own, so a flood from a stolen payment key cannot delay the key's
-// revocation. A forward counts for the forwarder's firm, because its signature is not yet checked.
-type flowKey struct {
-	firm                     protocol.FirmID
-	isOperation, isForwarded bool
-}
+// trafficClass divides what one sender has of the rate, the held bytes and a block. Those shares are its own firm's, and
+// a flood from a stolen payment key must not delay the operation that revokes the key.
+type trafficClass uint8
 
-type (
-	queueItem        = fairqueue.Item[QueuedTransaction]
-	transactionQueue = fairqueue.Queue[flowKey, QueuedTransaction]
+const (
+	classOperations trafficClass = iota
+	classOwnFirm
+	classOtherFirms
 )
 
-// batchQueue holds the transactions for this validator's next batches, once each, and serves the firms by weight.
-// Its size is bounded by admission for submissions, and by a deadline for forwards.
+// classify takes a nil sender for a batch that was pulled.
+func classify(sender *peer, firm protocol.FirmID, isOperation bool) trafficClass {
+	switch {
+	case isOperation:
+		return classOperations
+	case sender != nil && sender.firm.id == firm:
+		return classOwnFirm
+	}
+	return classOtherFirms
+}
+
+// flowKey counts a forward for the forwarder's firm, because its signature is not yet checked.
+type flowKey struct {
+	firm        protocol.FirmID
+	isForwarded bool
+}
+
+// queueItem is in the queue of its class, unless its batch is being built.
+type queueItem struct {
+	fairqueue.Item[QueuedTransaction]
+	class trafficClass
+}
+
+// classQueue serves the firms of one class by weight.
+type classQueue struct {
+	fairqueue.Queue[flowKey, QueuedTransaction]
+	lastCutTime time.Duration
+}
+
+// cutSource is the queues from which one batch is cut.
+type cutSource []classQueue
+
+func (s cutSource) countBytes() (byteCount int) {
+	for index := range s {
+		byteCount += s[index].GetTotalCost()
+	}
+	return byteCount
+}
+
+// batchQueue holds the transactions for this validator's next batches, once each. Its size is bounded by admission for
+// submissions, and by a deadline for forwards.
 type batchQueue struct {
 	*environment
-	// operations has those of this validator's firm, which get batches of their own. With other firms' in it, one firm could
-	// make every validator send small batches.
-	queue, operations transactionQueue
+	classes [classOtherFirms + 1]classQueue
 	// items also has the transactions of the batches that are being built, by fingerprint.
-	items          map[uint64]*queueItem
-	forwardedBytes int
-	// lost has the transactions of batches that are to be sent again, before any other.
-	lost                              [][]QueuedTransaction
-	lastCutTime, lastOperationCutTime time.Duration
-
-	// byteLimit is the backlog that is accepted, of which haltLimit is due to a halt. backloggedWeight is the
-	// total weight of the flows that wait.
-	byteLimit, haltLimit, backloggedWeight float64
+	items                         map[uint64]*queueItem
+	forwardedBytes, departedBytes int
+	// lost has the batches that are to be sent again, before any other transfer. The window has bounded them.
+	lost []*BuildBatch
+	// ownExcess is the bytes by which classOwnFirm is ahead of ownShare.
+	ownShare, ownExcess float64
 }
 
 func newBatchQueue(e *environment) *batchQueue {
-	return &batchQueue{environment: e, items: make(map[uint64]*queueItem), lastCutTime: distantPast, lastOperationCutTime: distantPast, byteLimit: maxQueuedBytes}
+	q := &batchQueue{environment: e, items: make(map[uint64]*queueItem), ownShare: minOwnShare}
+	for class := range q.classes {
+		q.classes[class].lastCutTime = distantPast
+	}
+	return q
 }
 
-func (q *batchQueue) isEmpty() bool { return q.queue.IsEmpty() && len(q.lost) == 0 }
+func (q *batchQueue) getClass(class trafficClass) cutSource { return q.classes[class : class+1] }
 
-func (q *batchQueue) getByteCount() int { return q.queue.GetTotalCost() }
+func (q *batchQueue) getTransfers() cutSource { return q.classes[classOwnFirm:] }
 
-func (q *batchQueue) getFirmByteCount(firm protocol.FirmID) int {
-	return q.queue.GetFlow(flowKey{firm: firm}).GetTotalCost()
+func (q *batchQueue) isEmpty() bool {
+	return cutSource(q.classes[:]).countBytes() == 0 && len(q.lost) == 0
+}
+
+// getByteCount and getOldestTime cover the transfers.
+func (q *batchQueue) getByteCount() int { return q.getTransfers().countBytes() }
+
+func (q *batchQueue) getOldestTime() time.Duration {
+	return min(q.classes[classOwnFirm].GetOldestTime(), q.classes[classOtherFirms].GetOldestTime())
+}
+
+// getFlow returns the queued submissions of firm.
+func (q *batchQueue) getFlow(firm protocol.FirmID, isOperation bool) *fairqueue.Flow[QueuedTransaction] {
+	return q.classes[classify(q.self, firm, isOperation)].GetFlow(flowKey{firm: firm})
 }
 
 func (q *batchQueue) hasForwards() bool { return q.forwardedBytes > 0 }
+
+func (q *batchQueue) hasOwnOperation() bool {
+	return !q.classes[classOperations].IsEmpty() && q.getFlow(q.self.firm.id, true).Len() > 0
+}
 
 func (q *batchQueue) hasTransaction(fingerprint uint64) bool { return q.items[fingerprint] != nil }
 
@@ -97,122 +133,113 @@ func (q *batchQueue) hasTransaction(fingerprint uint64) bool { return q.items[fi
 func (q *batchQueue) pushSubmission(transaction *Transaction) {
 	q.removeTransaction(transaction.Fingerprint)
 	if !q.hasTransaction(transaction.Fingerprint) {
-		isOwnOperation := transaction.IsOperation && q.self != nil && transaction.Firm == q.self.firm.id
-		key := flowKey{firm: transaction.Firm, isOperation: transaction.IsOperation}
-		q.push(key, QueuedTransaction{Transaction: transaction, IsVerified: true, isOwnOperation: isOwnOperation})
+		q.push(q.self, flowKey{firm: transaction.Firm}, QueuedTransaction{Transaction: transaction, IsVerified: true})
 	}
 }
 
 // pushForward takes a transaction that hasTransaction denies.
 func (q *batchQueue) pushForward(transaction *Transaction, forwarder *peer) {
 	q.forwardedBytes += transaction.ByteCount
-	q.push(flowKey{firm: forwarder.firm.id, isForwarded: true}, QueuedTransaction{Transaction: transaction, Forwarder: forwarder.id})
+	q.push(nil, flowKey{firm: forwarder.firm.id, isForwarded: true}, QueuedTransaction{Transaction: transaction, Forwarder: forwarder.id})
 }
 
-func (q *batchQueue) push(key flowKey, queued QueuedTransaction) {
-	item := &queueItem{Value: queued, Cost: queued.ByteCount, EnqueueTime: q.now}
+func (q *batchQueue) push(sender *peer, key flowKey, queued QueuedTransaction) {
+	item := &queueItem{class: classify(sender, key.firm, queued.IsOperation)}
+	item.Value, item.Cost, item.EnqueueTime = queued, queued.ByteCount, q.now
 	q.items[queued.Fingerprint] = item
-	q.selectQueue(queued).Push(key, q.getFirmWeight(key.firm), item)
+	q.classes[item.class].Push(key, q.getFirmWeight(key.firm), &item.Item)
 }
 
-func (q *batchQueue) selectQueue(queued QueuedTransaction) *transactionQueue {
-	if queued.isOwnOperation {
-		return &q.operations
+func (q *batchQueue) recordDeparture(queued QueuedTransaction) {
+	if q.departedBytes += queued.ByteCount; !queued.IsVerified {
+		q.forwardedBytes -= queued.ByteCount
 	}
-	return &q.queue
-}
-
-func (q *batchQueue) pushLostBatch(transactions []QueuedTransaction) {
-	q.lost = append(q.lost, transactions)
-}
-
-func (q *batchQueue) recordDeparture(item *queueItem) {
-	if !item.Value.IsVerified {
-		q.forwardedBytes -= item.Cost
-	}
-	q.haltLimit = max(q.haltLimit-haltLimitDecay*float64(item.Cost), 0)
 }
 
 // removeTransaction ignores a transaction that is absent or being built.
 func (q *batchQueue) removeTransaction(fingerprint uint64) {
 	if item := q.items[fingerprint]; item != nil && item.IsQueued() {
-		q.selectQueue(item.Value).Remove(item)
-		q.recordDeparture(item)
+		q.classes[item.class].Remove(&item.Item)
+		q.recordDeparture(item.Value)
 		delete(q.items, fingerprint)
 	}
 }
 
-// getCutTime returns when the next batch is due, which should have batchBytes. The queue is not empty.
-func (q *batchQueue) getCutTime(batchBytes int) time.Duration {
-	switch {
-	case len(q.lost) > 0 || q.getByteCount() >= maxBatchBytes:
-		return q.lastCutTime
-	case q.getByteCount() >= batchBytes:
-		return q.lastCutTime + q.stretchTimeout(shortBatchInterval)
-	case q.chain.isBatcher(q.self.id):
-		return q.lastCutTime + q.stretchTimeout(q.computeBatchInterval())
-	}
-	return q.lastCutTime + q.computeFillTime()*time.Duration(max(batchBytes, minBatchBytes))/minBatchBytes
-}
-
-// cutBatch returns at least one transaction, and more up to maxByteCount. It offers each but the last one in the
-// queue to divert, and removes those that it takes. finishBatch must follow.
-func (q *batchQueue) cutBatch(maxByteCount int, divert func(QueuedTransaction) bool) (transactions []QueuedTransaction, byteCount int) {
-	q.lastCutTime = q.now
-	if len(q.lost) > 0 {
-		transactions, q.lost[0], q.lost = q.lost[0], nil, q.lost[1:]
-		for _, queued := range transactions {
-			byteCount += queued.ByteCount
-		}
-		return transactions, byteCount
-	}
-	return q.popBatch(&q.queue, maxByteCount, divert)
-}
-
-// getOperationCutTime returns never if no operation waits.
-func (q *batchQueue) getOperationCutTime() time.Duration {
-	if q.operations.IsEmpty() {
+// getCutTime returns when the next batch of source is due, which should have batchBytes, or never if source is empty.
+func (q *batchQueue) getCutTime(source cutSource, batchBytes int) time.Duration {
+	switch byteCount, lastCutTime := source.countBytes(), max(source[0].lastCutTime, source[len(source)-1].lastCutTime); {
+	case byteCount == 0:
 		return never
+	case byteCount >= maxBatchBytes:
+		return lastCutTime
+	case byteCount >= batchBytes:
+		return lastCutTime + q.stretchTimeout(shortBatchInterval)
+	case q.chain.isBatcher(q.self.id):
+		return lastCutTime + q.stretchTimeout(q.computeBatchInterval())
+	default:
+		return lastCutTime + q.computeFillTime()*time.Duration(max(batchBytes, minBatchBytes))/minBatchBytes
 	}
-	// All validators of a firm together stay within its rate of small batches, and each has one a second.
-	firmInterval := min(time.Second*time.Duration(len(q.self.firm.validators))/firmSmallBatches, time.Second)
-	return q.lastOperationCutTime + max(q.computeBatchInterval(), firmInterval)
 }
 
-// cutOperations is cutBatch for the operations.
-func (q *batchQueue) cutOperations() (transactions []QueuedTransaction, byteCount int) {
-	q.lastOperationCutTime = q.now
-	return q.popBatch(&q.operations, maxBatchBytes, divertNothing)
+// selectQueue returns the one of source whose turn it is. It is empty only if source is.
+func (q *batchQueue) selectQueue(source cutSource) *classQueue {
+	if last := &source[len(source)-1]; !last.IsEmpty() && (source[0].IsEmpty() || q.ownExcess > 0) {
+		return last
+	}
+	return &source[0]
 }
 
-func divertNothing(QueuedTransaction) bool { return false }
+// chargeQueue counts byteCount for the turns of the two classes of transfers. One that was idle saves up at most a batch.
+func (q *batchQueue) chargeQueue(queue *classQueue, byteCount int) {
+	switch queue {
+	case &q.classes[classOwnFirm]:
+		q.ownExcess = min(q.ownExcess+(1-q.ownShare)*float64(byteCount), (1-q.ownShare)*maxBatchBytes)
+	case &q.classes[classOtherFirms]:
+		q.ownExcess = max(q.ownExcess-q.ownShare*float64(byteCount), -q.ownShare*maxBatchBytes)
+	}
+}
 
-func (q *batchQueue) popBatch(source *transactionQueue, maxByteCount int, divert func(QueuedTransaction) bool) (transactions []QueuedTransaction, byteCount int) {
-	for !source.IsEmpty() && (byteCount == 0 || byteCount+source.Peek().Cost <= maxByteCount) {
-		if next := source.Peek().Value; source.Len() > 1 && divert(next) {
+func (q *batchQueue) pop(queue *classQueue) QueuedTransaction {
+	queued := queue.Pop().Value
+	q.chargeQueue(queue, queued.ByteCount)
+	q.recordDeparture(queued)
+	return queued
+}
+
+// cutBatch returns at least one transaction of source, and more up to maxByteCount. It offers each but the last one of
+// source to divert, and removes those that it takes. finishBatch must follow.
+func (q *batchQueue) cutBatch(source cutSource, maxByteCount int, divert func(QueuedTransaction) bool) (transactions []QueuedTransaction, byteCount int) {
+	for queue := q.selectQueue(source); !queue.IsEmpty(); queue = q.selectQueue(source) {
+		next := queue.Peek().Value
+		if byteCount > 0 && byteCount+next.ByteCount > maxByteCount {
+			break
+		}
+		if source.countBytes() > next.ByteCount && divert(next) {
 			q.removeTransaction(next.Fingerprint)
 			continue
 		}
-		item := source.Pop()
-		q.recordDeparture(item)
-		transactions, byteCount = append(transactions, item.Value), byteCount+item.Cost
+		transactions, byteCount = append(transactions, q.pop(queue)), byteCount+next.ByteCount
 	}
+	if len(source) == 1 {
+		q.chargeQueue(&source[0], computeCharge(byteCount)-byteCount)
+	}
+	source[0].lastCutTime, source[len(source)-1].lastCutTime = q.now, q.now
 	return transactions, byteCount
 }
 
-func (q *batchQueue) hasLostBatch() bool { return len(q.lost) > 0 }
-
-// peekTransaction returns the next transaction of a queue that has one, and no lost batch.
-func (q *batchQueue) peekTransaction() *Transaction { return q.queue.Peek().Value.Transaction }
-
-// popTransaction removes the result of peekTransaction.
-func (q *batchQueue) popTransaction() {
-	item := q.queue.Pop()
-	q.recordDeparture(item)
-	delete(q.items, item.Value.Fingerprint)
+// findForwardable returns the queue with the next transaction to forward, or nil. The own firm's operations get a batch at once.
+// With that for other firms' too, one firm could make every validator send small batches.
+func (q *batchQueue) findForwardable() *classQueue {
+	if operations := &q.classes[classOperations]; !operations.IsEmpty() && !q.hasOwnOperation() {
+		return operations
+	}
+	if queue := q.selectQueue(q.getTransfers()); !queue.IsEmpty() {
+		return queue
+	}
+	return nil
 }
 
-func (q *batchQueue) finishBatch(transactions []QueuedTransaction) {
+func (q *batchQueue) finishBatch(transactions ...QueuedTransaction) {
 	for _, queued := range transactions {
 		if item := q.items[queued.Fingerprint]; item != nil && !item.IsQueued() {
 			delete(q.items, queued.Fingerprint)
@@ -222,76 +249,19 @@ func (q *batchQueue) finishBatch(transactions []QueuedTransaction) {
 
 // hasBacklog reports that the rate, and not the batch interval, has kept transactions waiting.
 func (q *batchQueue) hasBacklog() bool {
-	return len(q.lost) > 0 || q.getByteCount() >= minBatchBytes && q.now-q.queue.GetOldestTime() > q.stretchTimeout(q.computeFillTime())
+	return len(q.lost) > 0 || q.getByteCount() >= minBatchBytes && q.now-q.getOldestTime() > q.stretchTimeout(q.computeFillTime())
 }
 
 // dropLateForwards drops those that have waited for over timeout.
 func (q *batchQueue) dropLateForwards(timeout time.Duration) {
-	isLate := func(item *queueItem) bool {
+	isLate := func(item *fairqueue.Item[QueuedTransaction]) bool {
 		return item != nil && !item.Value.IsVerified && q.chain.computeSendingTime(q.now, item.EnqueueTime) > timeout
 	}
-	for _, flow := range slices.Collect(q.queue.ListBacklogged()) {
-		for isLate(flow.Peek()) {
-			q.removeTransaction(flow.Peek().Value.Fingerprint)
+	for class := range q.classes {
+		for _, flow := range slices.Collect(q.classes[class].ListBacklogged()) {
+			for isLate(flow.Peek()) {
+				q.removeTransaction(flow.Peek().Value.Fingerprint)
+			}
 		}
 	}
 }
-
-// updateLimit takes the rate at which the queue is sent. During a halt nothing is sent and refusals only cause
-// retries, so the backlog waits here.
-func (q *batchQueue) updateLimit(bytesPerSecond float64, isHalted bool) {
-	q.backloggedWeight = 0
-	for flow := range q.queue.ListBacklogged() {
-		q.backloggedWeight += flow.GetWeight()
-	}
-	if isHalted {
-		q.haltLimit = haltLimitFactor * float64(q.getByteCount())
-	} else if q.queue.IsEmpty() {
-		q.haltLimit = 0
-	}
-	q.byteLimit = min(bytesPerSecond*maxQueueWait.Seconds()+q.haltLimit, maxQueuedBytes)
-}
-
-// checkAdmission returns a refusal with cause, or nil. A flood can lower the rate and so byteLimit, so neither
-// affects a firm's guarantee: its weight's part of what the slowest supported link sends in maxQueueWait, and at least a batch.
-func (q *batchQueue) checkAdmission(now time.Duration, key flowKey, cause error) error {
-	flow, limit := q.queue.GetFlow(key), float64(maxQueuedBytes)
-	// The rate needs some time to follow a step in the load.
-	if flow.Len() > 0 && now-flow.Peek().EnqueueTime > maxQueueWait {
-		limit = q.byteLimit
-	}
-	share := limit * flow.GetWeight() / max(q.backloggedWeight, flow.GetWeight())
-	share = max(share, flow.GetWeight()*minExcessLoad*maxQueueWait.Seconds(), maxBatchBytes)
-	if flow.Len() == 0 || float64(q.getByteCount()) < limit || float64(flow.GetTotalCost()) < share {
-		return nil
-	}
-	return &refusalError{cause: cause, firm: key.firm, waitingBytes: flow.GetTotalCost(), shareBytes: int(share)}
-}
-
-func (q *batchQueue) checkOperationAdmission(firm protocol.FirmID, cause error) error {
-	key := flowKey{firm: firm, isOperation: true}
-	if byteCount := q.operations.GetFlow(key).GetTotalCost() + q.queue.GetFlow(key).GetTotalCost(); byteCount >= maxOperationBytes {
-		return &refusalError{cause: cause, firm: firm, waitingBytes: byteCount, shareBytes: maxOperationBytes}
-	}
-	return nil
-}
-
-func (q *batchQueue) isRefusing() bool {
-	return float64(q.getByteCount()) >= q.byteLimit && q.now-q.queue.GetOldestTime() > maxQueueWait
-}
-
-// refusalError formats its message only on demand, because an overloaded validator refuses often.
-type refusalError struct {
-	cause                    error
-	firm                     protocol.FirmID
-	waitingBytes, shareBytes int
-}
-
-func (e *refusalError) Error() string {
-	return fmt.Sprintf("%v: %d bytes of firm %d wait for a batch here, and its share is %d", e.cause, e.waitingBytes, e.firm, e.shareBytes)
-}
-
-// RetryDelay is the time in which the queue sends what it accepts.
-func (e *refusalError) RetryDelay() time.Duration { return maxQueueWait }
-
-func (e *refusalError) Unwrap() error { return e.cause }

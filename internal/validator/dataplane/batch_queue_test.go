@@ -15,7 +15,7 @@ func TestBatchQueueServesAQuietFirmBeforeABacklog(t *testing.T) {
 	quiet := newTestTransaction(1000, 2, 1000)
 	q.pushSubmission(quiet)
 	q.pushSubmission(quiet)
-	transactions, byteCount := q.cutBatch(minBatchBytes, divertNothing)
+	transactions, byteCount := q.cutBatch(q.getTransfers(), minBatchBytes, divertNothing)
 	isQuiet := func(queued QueuedTransaction) bool { return queued.Transaction == quiet }
 	if !slices.ContainsFunc(transactions, isQuiet) || byteCount > minBatchBytes || byteCount+q.getByteCount() != 1001*1000 {
 		t.Errorf("the batch has %d bytes and %d remain, expected the quiet firm's transaction in it once", byteCount, q.getByteCount())
@@ -38,19 +38,20 @@ func TestBatchQueueDropsLateForwardsAndKeepsSubmissions(t *testing.T) {
 func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) {
 	// The guarantee of each of firmCount firms is under the backlog.
 	const rate, firmCount = 100_000, 8
-	q := newBatchQueue(newTestEnvironment(firmCount, 1))
+	c := newTestCore(firmCount, 1)
+	a, q := c.admission, c.queue
 	for fingerprint := range uint64(10) {
 		q.pushSubmission(newTestTransaction(fingerprint, 1, rate))
 	}
-	check := func(key flowKey) error { return q.checkAdmission(2*maxQueueWait, key, ErrFirmQuota) }
-	q.updateLimit(rate, false)
+	check := func(key flowKey) error { return a.checkTransfer(2*maxQueueWait, key.firm, ErrFirmQuota) }
+	a.updateLimit(rate, false)
 	if err := check(flowKey{firm: 1}); !errors.Is(err, ErrFirmQuota) {
 		t.Errorf("a backlog of 10 s gave %v, expected ErrFirmQuota", err)
 	}
-	if err := errors.Join(check(flowKey{firm: 2}), q.checkOperationAdmission(1, ErrFirmQuota)); err != nil {
+	if err := errors.Join(check(flowKey{firm: 2}), c.CheckAdmission(2*maxQueueWait, 1, true)); err != nil {
 		t.Errorf("another flow was refused: %v", err)
 	}
-	if q.updateLimit(rate, true); check(flowKey{firm: 1}) != nil {
+	if a.updateLimit(rate, true); check(flowKey{firm: 1}) != nil {
 		t.Error("a transaction was refused during a halt")
 	}
 }
@@ -59,16 +60,17 @@ func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) 
 func TestAdmissionOfAFirmWithinItsGuaranteeIgnoresTheRateAndAFlood(t *testing.T) {
 	const transactionBytes = 1000
 	for _, firmCount := range []int{4, 200} {
-		q := newBatchQueue(newTestEnvironment(firmCount, 1))
+		a := newTestCore(firmCount, 1).admission
+		q := a.queue
 		for fingerprint := range uint64(1000) {
 			q.pushSubmission(newTestTransaction(fingerprint, 1, 10*transactionBytes))
 		}
-		for fingerprint := uint64(1000); q.checkAdmission(time.Minute, flowKey{firm: 2}, ErrFirmQuota) == nil; fingerprint++ {
+		for fingerprint := uint64(1000); a.checkTransfer(time.Minute, 2, ErrFirmQuota) == nil; fingerprint++ {
 			q.pushSubmission(newTestTransaction(fingerprint, 2, transactionBytes))
-			q.updateLimit(0, false)
+			a.updateLimit(0, false)
 		}
 		expected := max(int(minExcessLoad)/firmCount, maxBatchBytes)
-		if byteCount := q.getFirmByteCount(2); byteCount < expected || byteCount > expected+transactionBytes {
+		if byteCount := a.countFirmBytes(2); byteCount < expected || byteCount > expected+transactionBytes {
 			t.Errorf("one of %d firms was refused at %d bytes, expected %d", firmCount, byteCount, expected)
 		}
 	}

@@ -26,6 +26,7 @@ func (l BlockLimits) computeEntryCharge() int {
 type heldBatch struct {
 	hash                          protocol.Hash
 	byteCount, entryCount, charge int
+	content                       Content
 	// sender is nil unless the batch came by a broadcast, this validator's included.
 	sender *peer
 	// broadcastID is that of the latest broadcast of another validator that delivered it.
@@ -45,6 +46,14 @@ type heldBatch struct {
 func (h *heldBatch) isHeld() bool { return !h.isCertified && !h.isEvicted }
 
 func (h *heldBatch) hasNewTransfer() bool { return h.generation != nil }
+
+// getClass trusts no statement of the sender, and only orders the batches within its share.
+func (h *heldBatch) getClass() trafficClass {
+	if !h.content.HasOneFirm {
+		return classify(nil, 0, h.content.HasOnlyOperations)
+	}
+	return classify(h.sender, h.content.Firm, h.content.HasOnlyOperations)
+}
 
 // batchStore describes the validated batches that are in no applied block. Each leaves by certification or
 // eviction. The ledger itself retains the batches of a validated block.
@@ -102,10 +111,10 @@ func (s *batchStore) insert(batch *Batch, sender *peer, hasNewTransfer bool) *he
 	entryCharge := s.chain.head.NextLimits.computeEntryCharge()
 	held := &heldBatch{
 		hash: batch.Hash, byteCount: batch.ByteCount, entryCount: len(batch.Entries), charge: max(computeCharge(batch.ByteCount), entryCharge*len(batch.Entries)),
-		sender: sender, arrivalHeight: s.chain.head.Height, arrivalTime: s.now,
+		content: batch.Content, sender: sender, arrivalHeight: s.chain.head.Height, arrivalTime: s.now,
 	}
 	s.held, s.byHash[held.hash], s.byPrefix[GetHashPrefix(held.hash)] = append(s.held, held), held, held
-	s.limits.addHeldCharge(sender, held.charge)
+	s.chargeBatch(held, 1)
 	if hasNewTransfer {
 		s.indexBatch(held, batch.Entries)
 	}
@@ -114,9 +123,13 @@ func (s *batchStore) insert(batch *Batch, sender *peer, hasNewTransfer bool) *he
 
 // setSender moves the charge of held to sender.
 func (s *batchStore) setSender(held *heldBatch, sender *peer) {
-	s.limits.addHeldCharge(held.sender, -held.charge)
-	s.limits.addHeldCharge(sender, held.charge)
+	s.chargeBatch(held, -1)
 	held.sender = sender
+	s.chargeBatch(held, 1)
+}
+
+func (s *batchStore) chargeBatch(held *heldBatch, sign int) {
+	s.limits.addHeldCharge(held.sender, held.getClass(), sign*held.charge)
 }
 
 // remove takes out the held ones of hashes, and returns them.
@@ -131,7 +144,7 @@ func (s *batchStore) remove(hashes []protocol.Hash, isCertified bool) (removed [
 		if s.byPrefix[GetHashPrefix(hash)] == held {
 			delete(s.byPrefix, GetHashPrefix(hash))
 		}
-		s.limits.addHeldCharge(held.sender, -held.charge)
+		s.chargeBatch(held, -1)
 		if held.hasNewTransfer() {
 			held.generation.heldCount--
 		}

@@ -55,6 +55,7 @@ type Core struct {
 	forwarder     *forwarder
 	queue         *batchQueue
 	deferred      *deferrals
+	admission     *admission
 	window        *window
 	reception     *reception
 	relays        *relaySelector
@@ -88,6 +89,7 @@ func New(config Config, now time.Duration) *Core {
 		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast, certified: make(map[protocol.Hash]bool),
 	}
 	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
+	c.admission = &admission{environment: e, queue: c.queue, deferred: c.deferred, byteLimit: maxQueuedBytes}
 	c.sites = newSites(e, c.subscriptions, c.relays)
 	c.window, c.store = newWindow(e, c.capacity), newBatchStore(e, c.limits)
 	c.reception = &reception{
@@ -136,7 +138,8 @@ func (c *Core) handleTick(event Tick) {
 
 // GetDeadline returns when the next Tick is due.
 func (c *Core) GetDeadline() time.Duration {
-	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), c.getCutTime(), c.getOperationCutTime(), c.sites.getHeartbeatTime())
+	_, cutTime := c.planCut()
+	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), cutTime, c.getOperationCutTime(), c.sites.getHeartbeatTime())
 }
 
 func (c *Core) getMaintenanceTime() time.Duration {
@@ -156,7 +159,7 @@ func (c *Core) maintainParts() {
 	}
 	c.capacity.updateRate(congestion{
 		hasBacklog: c.shares.hasAnyBacklog(), validationWait: c.estimateQuorumWait(),
-		unsentBytes: c.countUnsentBytes(),
+		unsentBytes: c.admission.countUnsentBytes(),
 		// This validator's own broadcasts avoid the relays that are silent here, and no batcher can feign their loss.
 		deliveryRatio: max(conditions.deliveryRatio, conditions.ownDeliveryRatio),
 	})
@@ -181,8 +184,6 @@ func (c *Core) estimateQuorumWait() time.Duration {
 	}
 	return wait
 }
-
-func (c *Core) countUnsentBytes() int { return c.queue.getByteCount() + c.deferred.getByteCount() }
 
 func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 	sender := c.findPeer(from)
@@ -223,11 +224,11 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 // requires, or else another received batch. It reports false if there is none.
 func (c *Core) startJob() bool {
 	if c.getOperationCutTime() <= c.now {
-		c.startBuild(c.queue.cutOperations())
+		c.startBuild(c.queue.cutBatch(c.queue.getClass(classOperations), maxBatchBytes, c.deferQueuedCopy))
 		return true
 	}
-	if c.getCutTime() <= c.now {
-		c.startBuild(c.cutBatch())
+	if source, cutTime := c.planCut(); cutTime <= c.now {
+		c.startBuild(c.cutBatch(source))
 		return true
 	}
 	// It is too late for a vote, and catch-up takes the batches from FindValidation without their signature checks.

@@ -61,7 +61,7 @@ func TestFirmBacklogIsStatedOnlyOnceClientsMayHaveRetried(t *testing.T) {
 			c.handleSubmission(newTestTransaction(fingerprint+1, 0, maxBatchBytes))
 		}
 		c.now += wait
-		if c.startBuild(c.cutBatch()); !c.shares.hasBacklog(c.self) || c.shares.hasFirmBacklog(0) != expected {
+		if c.startBuild(c.cutBatch(c.queue.getTransfers())); !c.shares.hasBacklog(c.self) || c.shares.hasFirmBacklog(0) != expected {
 			t.Errorf("after a wait of %v, expected a backlog, and hasFirmBacklog to be %t", wait, expected)
 		}
 	}
@@ -82,7 +82,7 @@ func TestOwnerQueuesItsTransactionsBeforeThoseOfItsSibling(t *testing.T) {
 		}
 	}
 	for !c.queue.isEmpty() {
-		c.queue.cutBatch(maxBatchBytes, divertNothing)
+		c.queue.cutBatch(c.queue.getTransfers(), maxBatchBytes, divertNothing)
 	}
 	if c.maintainSending(); !c.queue.hasTransaction(1) {
 		t.Error("the sibling's oldest transaction is still deferred behind an empty queue")
@@ -150,7 +150,7 @@ func TestSenderDefersWhatASiblingOwnsOnceAPartitionBetweenThemHeals(t *testing.T
 	}
 	c.applyTestBlock(7)
 	c.stateFirmBacklog(1)
-	if transactions, _ := c.cutBatch(); len(transactions) != count/2 || !c.deferred.hasTransaction(1) {
+	if transactions, _ := c.cutBatch(c.queue.getTransfers()); len(transactions) != count/2 || !c.deferred.hasTransaction(1) {
 		t.Errorf("the batch has %d transactions, expected the %d that this validator owns", len(transactions), count/2)
 	}
 }
@@ -168,7 +168,7 @@ func TestExpiredBacklogDelaysNoValidTransfer(t *testing.T) {
 		transaction.Expiry = protocol.Time((10 * time.Second).Milliseconds())
 		c.handleSubmission(transaction)
 	}
-	if c.runMaintenance(10*time.Second, true, nil); c.countUnsentBytes() != 2*500 || len(c.submissions.byFingerprint) != 2 {
-		t.Errorf("%d bytes of %d submissions wait, expected only the two valid ones", c.countUnsentBytes(), len(c.submissions.byFingerprint))
+	if c.runMaintenance(10*time.Second, true, nil); c.admission.countUnsentBytes() != 2*500 || len(c.submissions.byFingerprint) != 2 {
+		t.Errorf("%d bytes of %d submissions wait, expected only the two valid ones", c.admission.countUnsentBytes(), len(c.submissions.byFingerprint))
 	}
 }

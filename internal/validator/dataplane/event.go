@@ -34,6 +34,20 @@ type Batch struct {
 	Hash      protocol.Hash
 	ByteCount int
 	Entries   []Entry
+	Content
+}
+
+// Content describes the transactions of a batch. The zero value is a mix of several firms' transfers.
+type Content struct {
+	// Firm has signed all of them if HasOneFirm.
+	Firm                          protocol.FirmID
+	HasOneFirm, HasOnlyOperations bool
+}
+
+// AddTransaction takes the batch's transaction at index, after those before it.
+func (c *Content) AddTransaction(index int, firm protocol.FirmID, isOperation bool) {
+	c.HasOneFirm, c.HasOnlyOperations = index == 0 || c.HasOneFirm && c.Firm == firm, isOperation && (index == 0 || c.HasOnlyOperations)
+	c.Firm = firm
 }
 
 // GetHashPrefix returns the short name of a batch in shard headers and acknowledgments.

@@ -131,3 +131,10 @@ func (c *Core) runMaintenance(duration time.Duration, isHalted bool, runStep fun
 func (c *Core) isLeaving(fingerprint uint64) bool {
 	return c.queue.hasTransaction(fingerprint) || c.submissions.find(fingerprint).isForwarded
 }
+
+func (c *Core) getCutTime() time.Duration {
+	_, cutTime := c.planCut()
+	return cutTime
+}
+
+func divertNothing(QueuedTransaction) bool { return false }

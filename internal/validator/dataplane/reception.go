@@ -247,7 +247,7 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 	}
 	state.relayTokens = min(state.relayTokens+r.computeMaxRelayShare()*float64(a.ShardCount), maxRelayTokens)
 	state.collectingBytes += a.Length
-	r.limits.addHeldCharge(sender, computeCharge(a.Length))
+	r.limits.addHeldCharge(sender, classOtherFirms, computeCharge(a.Length))
 	r.shares.recordBroadcast(sender, a.countShardBytes(), report)
 	a.senderRate = r.shares.getRate(sender)
 	if sender.id == r.chain.getBatcher() && report.BaseDelay > 0 {
@@ -378,7 +378,7 @@ func (r *reception) finishAssembly(a *assembly, state assemblyState) {
 	if r.unfinished[a.HashPrefix] == a {
 		delete(r.unfinished, a.HashPrefix)
 	}
-	r.limits.addHeldCharge(a.sender, -computeCharge(a.Length))
+	r.limits.addHeldCharge(a.sender, classOtherFirms, -computeCharge(a.Length))
 }
 
 // maintainBroadcasts repairs, measures and retires broadcasts.

@@ -81,13 +81,13 @@ func (c *Core) routeQueue() {
 		return
 	}
 	// Other firms' bytes may be copies, of which hundreds of validators have as many.
-	c.isSender = c.forwarder.fillsBatches(c.queue.getByteCount() >= minBatchBytes) || c.queue.hasForwards() || c.queue.hasLostBatch() || c.countFirmBytes(c.self.firm.id) >= minBatchBytes
+	c.isSender = c.forwarder.fillsBatches(c.queue.getByteCount() >= minBatchBytes) || c.queue.hasForwards() || len(c.queue.lost) > 0 || c.admission.countFirmBytes(c.self.firm.id) >= minBatchBytes
 	if c.isSender || c.chain.isBlockOverdue(c.now) {
 		return
 	}
 	batcher := c.forwarder.selectBatcher(c.isUsableBatcher)
-	for !c.queue.isEmpty() {
-		s := c.submissions.find(c.queue.peekTransaction().Fingerprint)
+	for queue := c.queue.findForwardable(); queue != nil; queue = c.queue.findForwardable() {
+		s := c.submissions.find(queue.Peek().Value.Fingerprint)
 		hasAttemptsLeft := c.forwarder.hasAttemptsLeft(s)
 		if batcher == c.self || !hasAttemptsLeft || !c.forwarder.window.reserveBytes(s.ByteCount) {
 			// Dead batchers close the window too, and the attempts of a long queue would then follow each other.
@@ -95,7 +95,7 @@ func (c *Core) routeQueue() {
 			c.isSender = batcher == c.self || (!hasAttemptsLeft || isOverdue) && !c.mustAwaitBlock(s)
 			return
 		}
-		c.queue.popTransaction()
+		c.queue.finishBatch(c.queue.pop(queue))
 		c.forwarder.forwardSubmission(s, batcher)
 	}
 }
@@ -105,10 +105,6 @@ func (c *Core) routeQueue() {
 func (c *Core) mustAwaitBlock(s *submission) bool {
 	mayBeHalted := c.chain.lastBlockTime <= s.acceptTime+c.capacity.getTargetDelay() && c.now-s.acceptTime < lossTimeout
 	return mayBeHalted && len(c.current) > c.computeProposalLimits().BatchCount
-}
-
-func (c *Core) countFirmBytes(firm protocol.FirmID) int {
-	return c.queue.getFirmByteCount(firm) + c.deferred.getFirmByteCount(firm)
 }
 
 func (c *Core) isUsableBatcher(batcher *peer) bool {
@@ -170,7 +166,7 @@ func (c *Core) computeReleaseRoom(firm protocol.FirmID) int {
 	if c.self == nil || c.isHalted() || mustWait && firm != c.self.firm.id {
 		return 0
 	}
-	return max(int(c.window.getRate()*queueTarget.Seconds()), 2*maxBatchBytes) - c.queue.getFirmByteCount(firm)
+	return max(int(c.window.getRate()*queueTarget.Seconds()), 2*maxBatchBytes) - c.queue.getFlow(firm, false).GetTotalCost()
 }
 
 func (c *Core) attachSubmission(s *submission, held *heldBatch) {

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,11 +85,15 @@ func (u blockUsage) isWithinShare(limits BlockLimits, share float64) bool {
 		float64(u.batchCount) <= share*float64(limits.BatchCount)
 }
 
-// blockFlow identifies the batches that share one weight in a block: those of a firm, or of one sender.
+// blockFlow identifies the batches that share one weight in a block: those of a firm, of one of its classes, or of one sender.
 type blockFlow struct {
 	firm   *firm
+	class  trafficClass
 	sender *peer
 }
+
+// classWeights divide a firm's part of a block.
+var classWeights = [...]float64{classOperations: 100, classOwnFirm: maxOwnShare, classOtherFirms: 1 - maxOwnShare}
 
 // sortByPriority returns candidates in the order in which they enter a block with limits.
 func (c *Core) sortByPriority(candidates []*heldBatch, limits BlockLimits) []*heldBatch {
@@ -96,18 +101,25 @@ func (c *Core) sortByPriority(candidates []*heldBatch, limits BlockLimits) []*he
 	computeCost := func(held *heldBatch) int {
 		return max(held.byteCount, held.entryCount*limits.ByteCount/limits.EntryCount, min(limits.ByteCount/limits.BatchCount, maxBatchBytes))
 	}
-	getSenderFlow := func(sender *peer) (blockFlow, float64) {
-		return blockFlow{sender: sender}, c.shares.computeWeight(sender)
+	getSenderFlow := func(held *heldBatch) (blockFlow, float64) {
+		return blockFlow{sender: held.sender, class: held.getClass()}, c.shares.computeWeight(held.sender)
 	}
-	getFirmFlow := func(sender *peer) (blockFlow, float64) {
+	getFirmFlow := func(held *heldBatch) (blockFlow, float64) {
 		// A batcher carries other firms' transactions.
-		if sender == nil || c.chain.isBatcher(sender.id) {
-			return getSenderFlow(sender)
+		if held.sender == nil || c.chain.isBatcher(held.sender.id) {
+			return blockFlow{sender: held.sender}, c.shares.computeWeight(held.sender)
 		}
-		return blockFlow{firm: sender.firm}, c.getFirmWeight(sender.firm.id)
+		return blockFlow{firm: held.sender.firm}, c.getFirmWeight(held.sender.firm.id)
 	}
-	// The first sort orders the batches within each firm.
-	sorted := sortFairly(sortFairly(candidates, computeCost, getSenderFlow), computeCost, getFirmFlow)
+	getClassFlow := func(held *heldBatch) (blockFlow, float64) {
+		flow, _ := getFirmFlow(held)
+		flow.class = held.getClass()
+		return flow, classWeights[flow.class]
+	}
+	// Each sort orders the batches within the flows of the next, and decides its ties.
+	sorted := sortFairly(candidates, computeCost, getSenderFlow)
+	slices.SortStableFunc(sorted, func(a, b *heldBatch) int { return cmp.Compare(a.getClass(), b.getClass()) })
+	sorted = sortFairly(sortFairly(sorted, computeCost, getClassFlow), computeCost, getFirmFlow)
 
 	// A fair queue serves one batch of every flow first, whatever its weight, and those alone can fill the block. So the
 	// batches within their firm's weight of the block precede all others.
@@ -142,11 +154,11 @@ func (c *Core) sortByPriority(candidates []*heldBatch, limits BlockLimits) []*he
 	return append(reserved, slices.DeleteFunc(sorted, func(held *heldBatch) bool { return isReserved[held] })...)
 }
 
-// sortFairly returns batches in the order of a fair queue. getFlow returns a sender's flow and its weight.
-func sortFairly(batches []*heldBatch, computeCost func(*heldBatch) int, getFlow func(*peer) (blockFlow, float64)) []*heldBatch {
+// sortFairly returns batches in the order of a fair queue. getFlow returns a batch's flow and its weight.
+func sortFairly(batches []*heldBatch, computeCost func(*heldBatch) int, getFlow func(*heldBatch) (blockFlow, float64)) []*heldBatch {
 	var queue fairqueue.Queue[blockFlow, *heldBatch]
 	for _, held := range batches {
-		flow, weight := getFlow(held.sender)
+		flow, weight := getFlow(held)
 		queue.Push(flow, weight, &fairqueue.Item[*heldBatch]{Value: held, Cost: computeCost(held)})
 	}
 	sorted := make([]*heldBatch, len(batches))

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -43,7 +44,7 @@ type senderState struct {
 	// a forward. If that one then refused broadcasts, honest validators would hold different batches.
 	broadcastPenalty, forwardPenalty, shardPenalty               penalty
 	overrunDuration                                              time.Duration
-	heldCharge                                                   int
+	heldCharges                                                  [classOtherFirms + 1]int
 	smallBatches, reservedBatches, forwardedBytes, invalidShards *rate.Limiter
 }
 
@@ -83,15 +84,25 @@ func (l *senderLimits) wasPenalized(sender *peer) bool {
 }
 
 // addHeldCharge takes a nil sender for a batch that was pulled.
-func (l *senderLimits) addHeldCharge(sender *peer, change int) {
+func (l *senderLimits) addHeldCharge(sender *peer, class trafficClass, change int) {
 	l.heldCharge += change
 	if sender != nil {
-		l.senders.obtain(sender.id).heldCharge += change
+		l.senders.obtain(sender.id).heldCharges[class] += change
 	}
 }
 
-// exceedsHeldShare reports whether both all uncertified batches and those of sender and of its firm are above factor times their limits.
-func (l *senderLimits) exceedsHeldShare(sender *peer, factor float64) bool {
+// sumHeldCharges covers the batches of sender in classes, or all of them if none is given.
+func (l *senderLimits) sumHeldCharges(sender *peer, classes ...trafficClass) (sum int) {
+	for class, charge := range l.senders.obtain(sender.id).heldCharges {
+		if len(classes) == 0 || slices.Contains(classes, trafficClass(class)) {
+			sum += charge
+		}
+	}
+	return sum
+}
+
+// exceedsHeldShare reports whether both all uncertified batches and the sumHeldCharges of sender and of its firm are above factor times their limits.
+func (l *senderLimits) exceedsHeldShare(sender *peer, factor float64, classes ...trafficClass) bool {
 	// More than two blocks would only make other firms' transactions wait behind a backlog.
 	limit := factor * float64(min(max(heldBlockCount*l.chain.blockByteCounts.Get(99), minHeldBytes), 2*l.chain.head.NextLimits.ByteCount))
 	if float64(l.heldCharge) < limit {
@@ -99,11 +110,11 @@ func (l *senderLimits) exceedsHeldShare(sender *peer, factor float64) bool {
 	}
 	// Faulty senders can exhaust the total, so a firm's only sender has its whole part, and each has an even one of that.
 	firmLimit, firmCharge := sender.firm.weight*limit/2, 0
-	if float64(l.senders.obtain(sender.id).heldCharge) <= firmLimit/float64(max(len(sender.firm.validators), 1)) {
+	if float64(l.sumHeldCharges(sender, classes...)) <= firmLimit/float64(max(len(sender.firm.validators), 1)) {
 		return false
 	}
 	for _, sibling := range sender.firm.validators {
-		firmCharge += l.senders.obtain(sibling.id).heldCharge
+		firmCharge += l.sumHeldCharges(sibling, classes...)
 	}
 	return float64(firmCharge) > firmLimit
 }

@@ -30,11 +30,11 @@ func TestSmallBatchesOfAFloodDoNotUseThoseOfItsSibling(t *testing.T) {
 func TestHeldLimitRefusesOnlyTheSenderAboveItsShare(t *testing.T) {
 	l := newTestLimits()
 	flooder, honest := l.findPeer(2), l.findPeer(3)
-	l.addHeldCharge(honest, maxBatchBytes)
-	if l.addHeldCharge(flooder, minHeldBytes); !l.exceedsHeldShare(flooder, 1) || !l.mayOpenBroadcast(flooder, honest) {
+	l.addHeldCharge(honest, classOwnFirm, maxBatchBytes)
+	if l.addHeldCharge(flooder, classOwnFirm, minHeldBytes); !l.exceedsHeldShare(flooder, 1) || !l.mayOpenBroadcast(flooder, honest) {
 		t.Error("expected a sender to pause before its receivers refuse it")
 	}
-	if l.addHeldCharge(flooder, minHeldBytes); l.mayOpenBroadcast(flooder, honest) || !l.mayOpenBroadcast(honest, flooder) {
+	if l.addHeldCharge(flooder, classOwnFirm, minHeldBytes); l.mayOpenBroadcast(flooder, honest) || !l.mayOpenBroadcast(honest, flooder) {
 		t.Error("expected only the flood to be refused")
 	}
 }
@@ -78,10 +78,10 @@ func TestIncompleteBroadcastsOfAFaultyMinorityLeaveAGatewayItsFirmsShare(t *test
 		}
 	}
 	share := int(c.self.firm.weight * minHeldBytes / 2)
-	if c.limits.addHeldCharge(c.self, share-1); c.limits.heldCharge < minHeldBytes || c.limits.exceedsHeldShare(c.self, 1) {
+	if c.limits.addHeldCharge(c.self, classOwnFirm, share-1); c.limits.heldCharge < minHeldBytes || c.limits.exceedsHeldShare(c.self, 1) {
 		t.Errorf("%d bytes are held in all, and the firm's only sender pauses below its share of %d", c.limits.heldCharge, share)
 	}
-	if c.limits.addHeldCharge(c.self, 2); !c.limits.exceedsHeldShare(c.self, 1) || c.limits.exceedsHeldShare(c.findPeer(1), 1) {
+	if c.limits.addHeldCharge(c.self, classOwnFirm, 2); !c.limits.exceedsHeldShare(c.self, 1) || c.limits.exceedsHeldShare(c.findPeer(1), 1) {
 		t.Error("above the firm's share, expected the sender to pause, and not its idle sibling")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
-	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
 
@@ -19,25 +18,6 @@ const minBacklogInterval, maxBacklogInterval = 250 * time.Millisecond, 1500 * ti
 var ErrCannotDeliver = errors.New("validator cannot deliver transactions")
 
 var errInvalidForward = errors.New("a forwarded transaction has an invalid signature")
-
-// CheckAdmission returns ErrFirmQuota or ErrOverloaded if a transaction of firm must be refused.
-func (c *Core) CheckAdmission(now time.Duration, firm protocol.FirmID, isOperation bool) error {
-	cause := ErrFirmQuota
-	if c.chain.isBlockOverdue(now) || c.shares.hasForeignBacklog() {
-		cause = ErrOverloaded
-	}
-	if isOperation {
-		return c.queue.checkOperationAdmission(firm, cause)
-	}
-	// The queue and the deferrals share one limit, of which each firm has its weight's part of reservedQueueBytes.
-	if c.countUnsentBytes() >= maxQueuedBytes-reservedQueueBytes {
-		byteCount, share := c.countFirmBytes(firm), int(reservedQueueBytes*c.getFirmWeight(firm))
-		if byteCount >= share {
-			return &refusalError{cause: cause, firm: firm, waitingBytes: byteCount, shareBytes: share}
-		}
-	}
-	return c.queue.checkAdmission(now, flowKey{firm: firm}, cause)
-}
 
 // CheckDelivery returns ErrCannotDeliver while this validator is behind an advancing ledger, or is not heard.
 // While the whole ledger is halted, no other validator is better, so it returns nil.
@@ -79,7 +59,7 @@ func (c *Core) maintainSending() {
 	if c.window.probeOverdueBatches(c.shares.countFirmSenders(c.self)) {
 		c.shares.recordActivity(c.self)
 	}
-	if c.countUnsentBytes() > 0 {
+	if c.admission.countUnsentBytes() > 0 {
 		c.updateRate()
 	}
 	if c.chain.isBlockOverdue(c.now) {
@@ -87,25 +67,53 @@ func (c *Core) maintainSending() {
 		maxWait := min(c.now-c.chain.getOverdueTime(), maxBacklogInterval)
 		c.window.postponeSending(c.shares.phase * min(float64(c.computeBacklogBatchBytes()), c.window.getRate()*maxWait.Seconds()))
 	}
-	c.queue.updateLimit(c.window.getRate(), c.isHalted())
+	c.admission.updateLimit(c.window.getRate(), c.isHalted())
 }
 
 func (c *Core) updateRate() {
 	c.rateTime = c.now
 	share := c.shares.computeOwnRate(c.capacity.getRate(), c.capacity.getBaseDelay(), c.queue.hasForwards())
 	c.window.setRate(max(share, c.window.computeProvenRate()))
+	// Other firms' transfers take what this validator has beyond its firm's part.
+	c.queue.ownShare = min(max(c.shares.computeFirmPart(c.self)*c.capacity.getRate()/c.window.getRate(), minOwnShare), maxOwnShare)
 }
 
-// getCutTime returns when the next batch may be cut, or never if that waits for an event.
-func (c *Core) getCutTime() time.Duration {
-	if !c.isSender || c.queue.isEmpty() || !c.canSend() || c.freeWorkerCount == 0 {
-		return never
+// planCut returns the source and the time of the next batch of transfers, or never if that waits for an event. The source of a lost batch is nil.
+func (c *Core) planCut() (source cutSource, cutTime time.Duration) {
+	switch {
+	case !c.isSender || c.queue.isEmpty() || !c.canSend() || c.freeWorkerCount == 0 || c.chain.isBlockOverdue(c.now):
+		return nil, never
+	case len(c.queue.lost) > 0:
+		return nil, c.window.getSendTime()
+	case !c.carriesBacklog():
+		return c.queue.getTransfers(), c.computeCutTime(c.queue.getTransfers())
 	}
-	cutTime := max(c.queue.getCutTime(c.computeBatchBytes()), c.window.getSendTime())
-	if cutTime <= c.now && (c.limits.exceedsHeldShare(c.self, 1) || c.chain.isBlockOverdue(c.now)) {
-		return never
+	ownTime, otherTime := never, never
+	if !c.limits.exceedsHeldShare(c.self, 1, classOwnFirm) {
+		ownTime = c.computeCutTime(c.queue.getClass(classOwnFirm))
 	}
-	return cutTime
+	if !c.limits.exceedsHeldShare(c.self, 1, classOtherFirms) {
+		otherTime = c.computeCutTime(c.queue.getClass(classOtherFirms))
+	}
+	if ownTime < otherTime || ownTime == otherTime && c.queue.ownExcess <= 0 {
+		return c.queue.getClass(classOwnFirm), ownTime
+	}
+	return c.queue.getClass(classOtherFirms), otherTime
+}
+
+// carriesBacklog reports that a full block would not list this validator's batches of other firms, or that it has exceeded its
+// held share. Each class of transfers then gets batches of its own, so that neither waits for the other's flood.
+func (c *Core) carriesBacklog() bool {
+	limits, weight := c.computeProposalLimits(), c.self.firm.weight/float64(c.shares.countFirmSenders(c.self))
+	if c.chain.isBatcher(c.self.id) {
+		weight += batcherWeight
+	}
+	blockPart := weight * float64(min(limits.ByteCount, limits.BatchCount*maxBatchBytes))
+	return float64(c.limits.sumHeldCharges(c.self, classOtherFirms)) > blockPart || c.limits.exceedsHeldShare(c.self, 1)
+}
+
+func (c *Core) computeCutTime(source cutSource) time.Duration {
+	return max(c.queue.getCutTime(source, c.computeBatchBytes()), c.window.getSendTime(), c.now)
 }
 
 // computeBatchBytes returns the size at which a proposal can list the batches of a round. The margin covers
@@ -126,28 +134,36 @@ func (c *Core) computeBacklogBatchBytes() int {
 	return min(max(byteCount, minBatchBytes), maxBatchBytes)
 }
 
-// getOperationCutTime ignores the rate and an overdue block, so that neither delays the revocation of a key.
+// getOperationCutTime ignores the rate, the held bytes and an overdue block, so that none delays the revocation of a key.
 func (c *Core) getOperationCutTime() time.Duration {
-	if !c.canSend() || c.freeWorkerCount == 0 || c.window.isSilent() {
+	operations := &c.queue.classes[classOperations]
+	if operations.IsEmpty() || !c.canSend() || c.freeWorkerCount == 0 || c.window.isSilent() || !c.isSender && !c.queue.hasOwnOperation() {
 		return never
 	}
-	return c.queue.getOperationCutTime()
+	// All validators of a firm together stay within its rate of small batches, and each has one a second.
+	firmInterval := min(time.Second*time.Duration(len(c.self.firm.validators))/firmSmallBatches, time.Second)
+	return operations.lastCutTime + max(c.computeBatchInterval(), firmInterval)
 }
 
-// cutBatch takes the transactions of the next batch from the queue.
-func (c *Core) cutBatch() (transactions []QueuedTransaction, byteCount int) {
+// cutBatch takes the transactions of the next batch from a source of planCut.
+func (c *Core) cutBatch(source cutSource) (transactions []QueuedTransaction, byteCount int) {
 	if c.now-c.rateTime > busyMaintenanceInterval {
 		c.updateRate()
 	}
-	if c.queue.hasBacklog() || c.chain.isRecovering(c.now) && !c.queue.hasForwards() {
-		return c.queue.cutBatch(c.computeBacklogBatchBytes(), c.deferQueuedCopy)
+	if source == nil {
+		job := c.queue.lost[0]
+		c.queue.lost = slices.Delete(c.queue.lost, 0, 1)
+		return job.Transactions, job.byteCount
 	}
-	return c.queue.cutBatch(maxBatchBytes, c.deferQueuedCopy)
+	if c.queue.hasBacklog() || c.chain.isRecovering(c.now) && !c.queue.hasForwards() {
+		return c.queue.cutBatch(source, c.computeBacklogBatchBytes(), c.deferQueuedCopy)
+	}
+	return c.queue.cutBatch(source, maxBatchBytes, c.deferQueuedCopy)
 }
 
 func (c *Core) startBuild(transactions []QueuedTransaction, byteCount int) {
 	report := Report{BaseDelay: c.capacity.getReport(), HasBacklog: c.queue.hasBacklog()}
-	report.HasFirmBacklog = report.HasBacklog && c.countFirmBytes(c.self.firm.id) > 0 && slices.ContainsFunc(transactions, c.mayHaveCopies)
+	report.HasFirmBacklog = report.HasBacklog && c.admission.countFirmBytes(c.self.firm.id) > 0 && slices.ContainsFunc(transactions, c.mayHaveCopies)
 	// The sequence follows the clock, so that it overtakes any number that another process used with this key.
 	c.nextSequence = max(c.nextSequence+1, c.getClockSequence())
 	job := &BuildBatch{
@@ -178,7 +194,7 @@ func (c *Core) computeParity(hasOwnBacklog bool) Parity {
 func (c *Core) handleBuiltBatch(event BatchBuilt) {
 	c.freeWorkerCount++
 	job := event.Job
-	c.queue.finishBatch(job.Transactions)
+	c.queue.finishBatch(job.Transactions...)
 	for _, replacement := range event.Replacements {
 		if s := c.submissions.find(replacement.Fingerprint); s != nil {
 			s.Transaction = replacement
@@ -227,7 +243,7 @@ func (c *Core) handleAcknowledgment(sender *peer, hashPrefixes []uint64) {
 		return
 	}
 	for _, job := range c.window.recordAcknowledgment(sender, hashPrefixes) {
-		c.queue.pushLostBatch(job.Transactions)
+		c.queue.lost = append(c.queue.lost, job)
 		c.counters.ResentBatches++
 	}
 }

@@ -69,9 +69,9 @@ func TestBatchesGrowUntilAProposalCanListThoseOfARound(t *testing.T) {
 		c := newTestCore(validatorCount, 10)
 		c.capacity.load = meter{perSecond: 5e6}
 		c.queue.pushSubmission(newTestTransaction(1, 0, minBatchBytes))
-		c.queue.lastCutTime = 0
+		c.queue.classes[classOwnFirm].lastCutTime = 0
 		requireNear(t, "the batch size", float64(c.computeBatchBytes()), expected)
-		if waits := c.queue.getCutTime(c.computeBatchBytes()) > shortBatchInterval; waits != (expected > minBatchBytes) {
+		if waits := c.queue.getCutTime(c.queue.getTransfers(), c.computeBatchBytes()) > shortBatchInterval; waits != (expected > minBatchBytes) {
 			t.Errorf("among %d validators, a batch of %d bytes waits for more: %t", validatorCount, minBatchBytes, waits)
 		}
 	}
@@ -146,9 +146,9 @@ func TestParityOfABacklogCoversOnlyAPartOfTheLoss(t *testing.T) {
 func TestShortRoundsCutBatchesOfHalfTheSize(t *testing.T) {
 	for roundInterval, expected := range map[time.Duration]time.Duration{250 * time.Millisecond: shortBatchInterval, 2 * time.Second: maxFillTime} {
 		c := newTestCore(2000, 10)
-		c.self, c.chain.head.RoundInterval, c.queue.lastCutTime = c.findPeer(1), roundInterval, 0
+		c.self, c.chain.head.RoundInterval, c.queue.classes[classOwnFirm].lastCutTime = c.findPeer(1), roundInterval, 0
 		c.queue.pushSubmission(newTestTransaction(1, 0, minBatchBytes/2))
-		if cutTime := c.queue.getCutTime(c.computeBatchBytes()); cutTime != expected {
+		if cutTime := c.queue.getCutTime(c.queue.getTransfers(), c.computeBatchBytes()); cutTime != expected {
 			t.Errorf("with rounds of %v, half of a batch waits for %v, expected %v", roundInterval, cutTime, expected)
 		}
 	}

@@ -55,15 +55,15 @@ func (c *Core) GetStatistics() Statistics {
 	statistics := Statistics{
 		Counters: c.counters, SiteStatistics: c.sites.getStatistics(), HeldBatchCount: len(c.store.listHeld()),
 		SubmissionCount: len(c.submissions.byFingerprint), PendingTransferCount: c.submissions.entryCount,
-		QueuedBytes: c.countUnsentBytes(), ValidationBytes: c.validation.getByteCount(),
+		QueuedBytes: c.admission.countUnsentBytes(), ValidationBytes: c.validation.getByteCount(),
 		FlightBytes: c.window.totalCharge, WindowBytes: int(c.window.computeSize()),
 		Capacity: c.capacity.getRate(), Load: c.capacity.getLoad(), OwnRate: c.window.getRate(),
 		QuorumDelay: c.capacity.latestDelay, BaseDelay: c.capacity.getBaseDelay(),
 		Spread: conditions.spread, DeliveryRatio: conditions.deliveryRatio,
 		HasBacklog: c.shares.hasAnyBacklog(), IsBatcher: c.self != nil && c.chain.getBatcher() == c.self.id,
-		IsUnsubscribed: c.subscriptions.isUnsubscribed, IsRefusing: c.queue.isRefusing(),
+		IsUnsubscribed: c.subscriptions.isUnsubscribed, IsRefusing: c.admission.isRefusing(),
 	}
-	oldest := min(c.queue.queue.GetOldestTime(), c.now)
+	oldest := min(c.admission.getOldestTime(), c.now)
 	for _, held := range c.store.listHeld() {
 		statistics.HeldBytes += held.byteCount
 		if !c.availability.isListable(c.now, held) {

@@ -35,6 +35,7 @@ func (p *Pool) describeBatch(batch *protocol.Batch) *dataplane.Batch {
 	described := &dataplane.Batch{Hash: batch.Hash, ByteCount: len(batch.Encoded), Entries: make([]dataplane.Entry, 0, len(batch.Transactions))}
 	for index := range batch.Transactions {
 		transaction := &batch.Transactions[index]
+		described.AddTransaction(index, transaction.Firm, transaction.Operation != nil)
 		fingerprint := p.computeFingerprint(transaction.Encoded)
 		for entry := range transaction.EntryCount() {
 			described.Entries = append(described.Entries, dataplane.Entry{KeyHash: p.hashKey(transaction.EntryKey(entry)), Fingerprint: fingerprint})

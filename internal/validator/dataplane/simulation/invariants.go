@@ -184,14 +184,14 @@ func (s *simulator) checkDelivery(n *node) {
 // idleFields are the fields of a dataplane.Core that are zero or empty once nothing is pending. A slice or map
 // in the middle of a path stands for each of its elements.
 var idleFields = strings.Fields(`
-	store.held store.byHash store.byPrefix limits.heldCharge limits.senders.elements.heldCharge
+	store.held store.byHash store.byPrefix limits.heldCharge limits.senders.elements.heldCharges
 	submissions.byFingerprint submissions.keyCounts submissions.entryCount forwarder.forwarded forwarder.outgoing forwarder.window.flightBytes
-	deferred.items deferred.queue.totalCost queue.items queue.forwardedBytes queue.lost queue.queue.totalCost queue.operations.totalCost window.flights window.byPrefix window.totalCharge
+	deferred.items deferred.queue.totalCost queue.items queue.forwardedBytes queue.lost queue.classes.totalCost window.flights window.byPrefix window.totalCharge
 	reception.assemblies reception.byID reception.unfinished reception.senders.elements.collectingBytes validation.required validation.queue.totalCost shares.senders availability.queries
 	pulls.byHash pulls.ordered subscriptions.unsubscribed subscriptions.isLagging subscriptions.isUnsubscribed`)
 
 func isIdle(value reflect.Value, path string) bool {
-	isCollection := value.Kind() == reflect.Slice || value.Kind() == reflect.Map
+	isCollection := value.Kind() == reflect.Slice || value.Kind() == reflect.Array || value.Kind() == reflect.Map
 	switch {
 	case value.Kind() == reflect.Pointer:
 		return value.IsNil() || isIdle(value.Elem(), path)

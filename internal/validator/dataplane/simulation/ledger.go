@@ -83,7 +83,7 @@ func (n *node) storeBatch(b *batch) *dataplane.Batch {
 		n.pending[b] = true
 	}
 	if n.simulator.OmitsUnusedEntries && !n.isGateway && !n.isBatcher() {
-		return &dataplane.Batch{Hash: b.Hash, ByteCount: b.ByteCount}
+		return &dataplane.Batch{Hash: b.Hash, ByteCount: b.ByteCount, Content: b.Content}
 	}
 	return &b.Batch
 }
@@ -111,7 +111,8 @@ func (n *node) loseBatches() {
 // newBatch returns a batch that other validators can look up once encodeBatch has returned and the step has ended.
 func (n *node) newBatch(transfers []*transfer) *batch {
 	b, digest := &batch{transfers: transfers}, sha256.New()
-	for _, t := range transfers {
+	for index, t := range transfers {
+		b.AddTransaction(index, t.Firm, t.IsOperation)
 		b.Entries, b.ByteCount = append(b.Entries, t.Entry), b.ByteCount+t.ByteCount
 		digest.Write(binary.BigEndian.AppendUint64(nil, t.Fingerprint))
 	}

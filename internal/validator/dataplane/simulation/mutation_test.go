@@ -29,11 +29,11 @@ var controls = []struct {
 		"TestVotesHaveTheSharedLinksAfterAHeal", CheckUsualLatency,
 	},
 	{
-		"admission", "batch_queue.go", "if flow.Len() == 0 ||", "if true ||",
+		"admission", "admission.go", "if waitingBytes < shareBytes {", "if true {",
 		"TestTenTimesPeakLoadIsRefusedAndLatencyRecovers", CheckBoundedQueues,
 	},
 	{
-		"fair_queue", "batch_queue.go", ".Push(key,", ".Push(flowKey{},",
+		"fair_queue", "batch_queue.go", "q.classes[item.class].Push(key,", "item.class = classOwnFirm; q.classes[item.class].Push(flowKey{},",
 		"TestBurstOfOneFirmDoesNotDelayOthers", CheckFairShare,
 	},
 	{
