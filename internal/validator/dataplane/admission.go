@@ -36,6 +36,11 @@ type admission struct {
 	// byteLimit is the backlog that is accepted, of which haltLimit is due to a halt. otherWeight is the
 	// total weight of the queued flows of other firms.
 	byteLimit, haltLimit, otherWeight float64
+	// limitEnds has until when byteLimit applies to each firm.
+	limitEnds table[protocol.FirmID, time.Duration]
+	// overloadTime is that of the latest refusal outside a halt.
+	overloadTime time.Duration
+	isHalted     bool
 }
 
 func (a *admission) countUnsentBytes() int { return a.queue.getByteCount() + a.deferred.getByteCount() }
@@ -45,14 +50,14 @@ func (a *admission) countFirmBytes(firm protocol.FirmID) int {
 }
 
 // updateLimit takes the rate at which the queue is sent. During a halt nothing is sent and refusals only cause
-// retries, so the backlog waits here.
+// retries, so the backlog waits here. An overload delays blocks itself, so its refusals go on until a halt has lasted for lossTimeout.
 func (a *admission) updateLimit(bytesPerSecond float64, isHalted bool) {
-	a.otherWeight = 0
+	a.otherWeight, a.isHalted = 0, isHalted
 	for flow := range a.queue.classes[classOtherFirms].ListBacklogged() {
 		a.otherWeight += flow.GetWeight()
 	}
 	a.haltLimit, a.queue.departedBytes = max(a.haltLimit-haltLimitDecay*float64(a.queue.departedBytes), 0), 0
-	if limit := haltLimitFactor * float64(a.countUnsentBytes()); isHalted || limit < a.haltLimit {
+	if limit := haltLimitFactor * float64(a.countUnsentBytes()); isHalted && a.now-a.overloadTime > lossTimeout || limit < a.haltLimit {
 		a.haltLimit = limit
 	}
 	a.byteLimit = bytesPerSecond*maxQueueWait.Seconds() + a.haltLimit
@@ -62,9 +67,13 @@ func (a *admission) updateLimit(bytesPerSecond float64, isHalted bool) {
 // affects a firm's guarantee: its weight's part of what the slowest supported link sends in maxQueueWait, and at least a batch.
 func (a *admission) checkTransfer(now time.Duration, firm protocol.FirmID, cause error) error {
 	weight, share := a.getFirmWeight(firm), float64(maxQueuedBytes)
-	// The rate needs some time to follow a step in the load.
-	oldestTime := min(a.queue.getFlow(firm, false).GetOldestTime(), a.deferred.queue.GetFlow(firm).GetOldestTime())
-	if now-maxQueueWait > oldestTime && float64(a.countUnsentBytes()) >= a.byteLimit {
+	// The rate needs some time to follow a step in the load. The dip of a lasting backlog is no step, and waiting retries would fill the queue.
+	limitEnd := a.limitEnds.obtain(firm)
+	if now-maxQueueWait > min(a.queue.getFlow(firm, false).GetOldestTime(), a.deferred.queue.GetFlow(firm).GetOldestTime()) {
+		*limitEnd = now + activityLifetime
+	}
+	if now < *limitEnd && float64(a.countUnsentBytes()) >= a.byteLimit {
+		*limitEnd = now + activityLifetime
 		fraction := a.queue.ownShare
 		if classify(a.self, firm, false) == classOtherFirms {
 			fraction = (1 - fraction) * weight / max(a.otherWeight, weight)
@@ -74,7 +83,11 @@ func (a *admission) checkTransfer(now time.Duration, firm protocol.FirmID, cause
 	if a.countUnsentBytes() >= maxQueuedBytes-reservedQueueBytes {
 		share = min(share, weight*reservedQueueBytes)
 	}
-	return checkShare(firm, a.countFirmBytes(firm), int(share), cause)
+	err := checkShare(firm, a.countFirmBytes(firm), int(share), cause)
+	if err != nil && !a.isHalted {
+		a.overloadTime = now
+	}
+	return err
 }
 
 func checkShare(firm protocol.FirmID, waitingBytes, shareBytes int, cause error) error {

@@ -31,3 +31,37 @@ func TestHaltedValidatorAcceptsOneLimitForAllFirms(t *testing.T) {
 		t.Errorf("%d bytes were accepted, expected at most %d", byteCount, maxQueuedBytes)
 	}
 }
+
+func TestDeferredTransactionsCountInAdmission(t *testing.T) {
+	c := newTestCore(8, 2)
+	var fingerprint uint64
+	c.runMaintenance(maxDeferral-time.Second, false, func() {
+		c.stateFirmBacklog(2)
+		for range 4 {
+			if fingerprint++; c.CheckAdmission(c.now, 1, false) == nil {
+				c.handleSubmission(newTestTransaction(fingerprint, 1, maxBatchBytes))
+			}
+		}
+	})
+	if c.CheckAdmission(c.now, 1, false) == nil || c.queue.getByteCount() > 0 {
+		t.Errorf("%d bytes are deferred and %d queued, expected a refusal for the deferred ones", c.deferred.getByteCount(), c.queue.getByteCount())
+	}
+}
+
+func TestDipOfABacklogAdmitsNoMoreThanItsLimit(t *testing.T) {
+	c := newTestCore(8, 2)
+	var fingerprint uint64
+	fillQueue := func() int {
+		for ; c.CheckAdmission(c.now, 0, false) == nil; fingerprint++ {
+			c.queue.pushSubmission(newTestTransaction(1+fingerprint, 0, maxBatchBytes))
+		}
+		return c.queue.getByteCount()
+	}
+	fillQueue()
+	c.runMaintenance(2*maxQueueWait, false, nil)
+	fillQueue()
+	c.queue.cutBatch(c.queue.getTransfers(), maxQueuedBytes, divertNothing)
+	if byteCount, limit := fillQueue(), int(c.admission.byteLimit)+maxBatchBytes; byteCount > limit {
+		t.Errorf("%d bytes were accepted, expected at most %d", byteCount, limit)
+	}
+}

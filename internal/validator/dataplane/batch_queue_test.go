@@ -51,6 +51,10 @@ func TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt(t *testing.T) 
 	if err := errors.Join(check(flowKey{firm: 2}), c.CheckAdmission(2*maxQueueWait, 1, true)); err != nil {
 		t.Errorf("another flow was refused: %v", err)
 	}
+	if a.updateLimit(rate, true); check(flowKey{firm: 1}) == nil {
+		t.Error("the first moment of a halt ended the refusals of an overload")
+	}
+	c.now += 2*maxQueueWait + lossTimeout + 1
 	if a.updateLimit(rate, true); check(flowKey{firm: 1}) != nil {
 		t.Error("a transaction was refused during a halt")
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// recentBlockCount blocks give the recent block size, round duration and base delay.
 	recentBlockCount = 9
-	// A block is overdue once its round has taken overdueMargin longer than the median of the recent ones.
+	// A block is overdue once its round has taken overdueMargin longer than the second longest of the recent ones.
 	overdueMargin = time.Second
 	// maxDeferredBlocks bounds the overdue blocks that a deferral waits for. A halt is one overdue block.
 	maxDeferredBlocks = 3
@@ -103,21 +103,31 @@ func (c *chain) estimateLedgerTime(now time.Duration) protocol.Time {
 	return c.head.Timestamp + protocol.Time((now - c.lastBlockTime).Milliseconds())
 }
 
-// getOverdueTime follows a slow quorum, whose rounds must carry transactions too.
+// getOverdueTime follows long rounds once they recur, because those must carry transactions too.
 func (c *chain) getOverdueTime() time.Duration {
-	return c.lastBlockTime + max(c.roundDurations.Get(50), c.head.RoundInterval) + overdueMargin
+	return c.lastBlockTime + max(c.roundDurations.Get(80), c.head.RoundInterval) + overdueMargin
 }
 
 // isBlockOverdue reports that the votes need the links: nothing is then cut, sent again, forwarded or repaired in the
 // background, except operations. See journal/decisions/late-rounds.md.
 func (c *chain) isBlockOverdue(now time.Duration) bool { return now > c.getOverdueTime() }
 
-// computeSendingTime returns the time since startTime, or since the latest overdue block, in which data could be sent.
+// computeSendingTime returns the age of a wait for its timeout, which is 0 while a block is overdue. Only the first overdue block
+// after startTime restarts the wait, or no timeout would fire while overdue blocks recur.
 func (c *chain) computeSendingTime(now, startTime time.Duration) time.Duration {
 	if c.isBlockOverdue(now) {
 		return 0
 	}
-	return now - max(startTime, c.resumeTimes[0])
+	// A wait that precedes all of resumeTimes has had its restart.
+	if index := slices.IndexFunc(c.resumeTimes[:], func(resumeTime time.Duration) bool { return resumeTime <= startTime }); index > 0 {
+		startTime = c.resumeTimes[index-1]
+	}
+	return now - startTime
+}
+
+// isFirstOverdueBlock reports an overdue block, and that no earlier one has been certified since startTime.
+func (c *chain) isFirstOverdueBlock(now, startTime time.Duration) bool {
+	return c.isBlockOverdue(now) && c.resumeTimes[0] <= startTime
 }
 
 // awaitsResend reports that an overdue block has followed arrivalTime, and that the senders may still repeat the broadcasts of that time.
@@ -148,7 +158,7 @@ func (c *chain) getDeferralTime(now time.Duration) time.Duration {
 
 // isSteady reports that no block has been overdue for duration.
 func (c *chain) isSteady(now, duration time.Duration) bool {
-	return c.computeSendingTime(now, distantPast) > duration
+	return !c.isBlockOverdue(now) && now-c.resumeTimes[0] > duration
 }
 
 // listBatchers returns the batcher, and then its substitutes.

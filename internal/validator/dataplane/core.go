@@ -70,12 +70,15 @@ type Core struct {
 	// certified has the batches of the latest BlockCertified.
 	certified map[protocol.Hash]bool
 
-	freeWorkerCount           int
-	nextSequence              uint64
-	maintenanceTime, rateTime time.Duration
+	// buildCount counts the BuildBatch actions that await their event.
+	freeWorkerCount, buildCount int
+	nextSequence                uint64
+	maintenanceTime, rateTime   time.Duration
 	// isSender reports that the queue leaves in batches of this validator, and not as forwards.
 	isSender   bool
 	isSampling bool
+	// hasStaleBacklog reports that a build has dropped a submission since the latest sweep.
+	hasStaleBacklog bool
 	// nextSweepTime is never while a CheckObsolete awaits its event.
 	nextSweepTime time.Duration
 }
@@ -89,7 +92,7 @@ func New(config Config, now time.Duration) *Core {
 		freeWorkerCount: config.WorkerCount, maintenanceTime: now, rateTime: distantPast, certified: make(map[protocol.Hash]bool),
 	}
 	c.limits, c.relays = &senderLimits{environment: e}, &relaySelector{environment: e, subscriptions: c.subscriptions}
-	c.admission = &admission{environment: e, queue: c.queue, deferred: c.deferred, byteLimit: maxQueuedBytes}
+	c.admission = &admission{environment: e, queue: c.queue, deferred: c.deferred, byteLimit: maxQueuedBytes, overloadTime: distantPast}
 	c.sites = newSites(e, c.subscriptions, c.relays)
 	c.window, c.store = newWindow(e, c.capacity), newBatchStore(e, c.limits)
 	c.reception = &reception{

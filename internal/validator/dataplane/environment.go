@@ -44,16 +44,22 @@ func (e *environment) sendMessage(to *peer, message Message) {
 	e.emit(Send{To: to.id, Message: message})
 }
 
-// takeTokens reports whether limiter has count tokens at the given limits, and takes them if so. A new limiter is full.
-func (e *environment) takeTokens(limiter **rate.Limiter, perSecond, burst float64, count int) bool {
-	now := time.Unix(0, int64(e.now))
+func (e *environment) getLimiterTime() time.Time { return time.Unix(0, int64(e.now)) }
+
+// configureLimiter creates limiter, which is then full, or updates its limits.
+func (e *environment) configureLimiter(limiter **rate.Limiter, perSecond, burst float64) *rate.Limiter {
 	if *limiter == nil {
 		*limiter = rate.NewLimiter(rate.Limit(perSecond), int(burst))
 	} else if (*limiter).Limit() != rate.Limit(perSecond) {
-		(*limiter).SetLimitAt(now, rate.Limit(perSecond))
-		(*limiter).SetBurstAt(now, int(burst))
+		(*limiter).SetLimitAt(e.getLimiterTime(), rate.Limit(perSecond))
+		(*limiter).SetBurstAt(e.getLimiterTime(), int(burst))
 	}
-	return (*limiter).AllowN(now, count)
+	return *limiter
+}
+
+// takeTokens reports whether limiter has count tokens at the given limits, and takes them if so.
+func (e *environment) takeTokens(limiter **rate.Limiter, perSecond, burst float64, count int) bool {
+	return e.configureLimiter(limiter, perSecond, burst).AllowN(e.getLimiterTime(), count)
 }
 
 // meterTimeConstant is that of every moving average of a rate.

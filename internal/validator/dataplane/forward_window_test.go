@@ -67,3 +67,26 @@ func TestForwardWindowHalvesOnceForSlowForwardsAndGrowsWithDeliveries(t *testing
 		t.Errorf("a window of %d bytes with %d in flight is full", w.sizeBytes, w.flightBytes)
 	}
 }
+
+func TestBacklogThatOutlastsTheForwardRateLeavesInOwnBatches(t *testing.T) {
+	const otherFirm = 5
+	c := newTestCore(8, 1)
+	c.runMaintenance(20*time.Second, true, nil)
+	for index := range uint64(20_000) {
+		c.handleSubmission(newTestTransaction(1+index, otherFirm, 500))
+	}
+	c.runMaintenance(5*time.Second, true, nil)
+	wasSender := false
+	// The batcher delivers every forward at once.
+	c.runMaintenance(6*time.Second, false, func() {
+		for _, sent := range c.forwarder.forwarded {
+			if sent.isPending() {
+				c.submissions.setBatched(sent.submission, true)
+			}
+		}
+		wasSender = wasSender || c.isSender
+	})
+	if !wasSender {
+		t.Errorf("%d bytes still leave as forwards", c.admission.countUnsentBytes())
+	}
+}

@@ -82,6 +82,16 @@ func (f *forwarder) fillsBatches(hasBacklog bool) bool {
 	return f.isFilling
 }
 
+// reserveBytes reports whether byteCount may be forwarded now. A backlog that is held back by the highest rate or window, and not
+// by slow forwards, fills batches.
+func (f *forwarder) reserveBytes(byteCount int) bool {
+	if f.window.reserveBytes(byteCount) {
+		return true
+	}
+	f.isFilling = f.window.flightBytes < f.window.sizeBytes || f.window.sizeBytes == maxForwardWindowBytes
+	return false
+}
+
 // hasAttemptsLeft reports whether s may be forwarded again.
 func (f *forwarder) hasAttemptsLeft(s *submission) bool {
 	switch {

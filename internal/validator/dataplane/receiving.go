@@ -136,7 +136,7 @@ func (c *Core) maintainBatches() {
 	}
 	var obsolete []protocol.Hash
 	for _, held := range c.store.listHeld() {
-		if c.chain.isBlockOverdue(c.now) || c.reception.hasStalledBroadcast(held.sender) {
+		if c.chain.isFirstOverdueBlock(c.now, held.arrivalTime) || c.reception.hasStalledBroadcast(held.sender) {
 			c.availability.requireConfirmation(held)
 		}
 		switch {

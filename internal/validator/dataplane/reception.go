@@ -231,7 +231,8 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		r.limits.recordInvalidShard(from)
 		return nil
 	}
-	if !r.limits.admitBatch(sender, shard.Length) || r.isOverrunning(sender) {
+	isWithinOwnRate, isWithinFirmRate := r.limits.admitBatch(sender, shard.Length)
+	if !isWithinOwnRate || r.isOverrunning(sender) {
 		r.limits.penalizeOverrun(sender)
 		r.counters.RefusedShards++
 		return nil
@@ -240,6 +241,12 @@ func (r *reception) startAssembly(from *peer, shard *erasure.Shard) *assembly {
 		state.retiredSequence = 0
 	}
 	a := r.addAssembly(&shard.Header, report, sender, codeword)
+	if !isWithinFirmRate {
+		// It is remembered, or each further shard would count as another batch of its sender.
+		a.state, a.codeword = stateFailed, nil
+		r.counters.RefusedShards++
+		return nil
+	}
 	a.origins = make([]shardOrigin, 0, a.CountDataShards())
 	// Any validator that has seen a header can claim its prefix.
 	if first := r.unfinished[a.HashPrefix]; first == nil || first.sender == sender {

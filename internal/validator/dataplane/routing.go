@@ -89,10 +89,10 @@ func (c *Core) routeQueue() {
 	for queue := c.queue.findForwardable(); queue != nil; queue = c.queue.findForwardable() {
 		s := c.submissions.find(queue.Peek().Value.Fingerprint)
 		hasAttemptsLeft := c.forwarder.hasAttemptsLeft(s)
-		if batcher == c.self || !hasAttemptsLeft || !c.forwarder.window.reserveBytes(s.ByteCount) {
+		if batcher == c.self || !hasAttemptsLeft || !c.forwarder.reserveBytes(s.ByteCount) {
 			// Dead batchers close the window too, and the attempts of a long queue would then follow each other.
 			isOverdue := !c.isCongested() && c.chain.computeSendingTime(c.now, s.acceptTime) > c.forwarder.timeout
-			c.isSender = batcher == c.self || (!hasAttemptsLeft || isOverdue) && !c.mustAwaitBlock(s)
+			c.isSender = batcher == c.self || c.forwarder.isFilling || (!hasAttemptsLeft || isOverdue) && !c.mustAwaitBlock(s)
 			return
 		}
 		c.queue.finishBatch(c.queue.pop(queue))

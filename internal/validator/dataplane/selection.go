@@ -170,14 +170,17 @@ func sortFairly(batches []*heldBatch, computeCost func(*heldBatch) int, getFlow 
 
 // ListOverdueBatches supports the censorship rule for a new block of period 0 that arrived at arrivalTime, and whose
 // batches are all held. It returns the batches that manifest has room for but omits, that are in none of ancestors,
-// and that a clear majority holds and that were long listable by then. It returns none during and soon after an overdue round, when honest
-// validators hold different batches.
+// and that a clear majority holds and that were long listable by then. An overdue round restarts that time, because honest
+// validators then hold different batches.
 func (c *Core) ListOverdueBatches(arrivalTime time.Duration, manifest protocol.Manifest, ancestors ...protocol.Manifest) (overdue []protocol.Hash) {
 	age := c.stretchTimeout(max(minOverdueAge, 2*c.capacity.getBaseDelay()))
-	if !c.chain.isSteady(arrivalTime, 2*age) || c.isBlockFull(manifest) {
+	if c.isBlockFull(manifest) {
 		return nil
 	}
 	for _, held := range c.listCandidates(arrivalTime-age, append([]protocol.Manifest{manifest}, ancestors...)) {
+		if !c.chain.isSteady(arrivalTime, 2*age) && c.chain.computeSendingTime(arrivalTime, held.listableTime) <= 2*age {
+			continue
+		}
 		// The proposer may have refused the batch of a sender that was over a limit.
 		if held.computeMargin() >= decisiveMargin && held.sender != nil && !c.limits.exceedsHeldShare(held.sender, 1) {
 			overdue = append(overdue, held.hash)

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -20,13 +21,16 @@ const (
 	minHeldBytes, heldBlockCount, receiverTolerance = 160 << 20, 4, 2
 
 	// Each second, a firm may send firmSmallBatches batches under half of minBatchBytes, and its weight's part
-	// of sharedSmallBatches. An honest validator cuts at most one in a batch interval.
+	// of sharedSmallBatches. Each validator may send receiverTolerance of them in a batch interval.
 	firmSmallBatches, sharedSmallBatches = 8, 300
 	smallBatchBurstSeconds               = 4
 
 	// invalidShardRate bounds the signature checks that one faulty validator wastes each second.
 	invalidShardRate = 16
 )
+
+// ErrOverrun is the cause of a ReportInvalidData about a sender that ignores its limits.
+var ErrOverrun = errors.New("its batches exceed its rate or its window")
 
 // senderLimits bounds what a faulty validator, which ignores its window, can make this one receive, relay and
 // hold. No limit refuses a sender that is within its weight's share, and all validators see the same broadcasts,
@@ -68,6 +72,7 @@ func (l *senderLimits) penalizeBroadcasts(sender *peer, cause error) {
 func (l *senderLimits) penalizeOverrun(sender *peer) {
 	state := l.senders.obtain(sender.id)
 	if !state.broadcastPenalty.isActive(l.now - penaltyMemory) {
+		l.emit(ReportInvalidData{Validator: sender.id, Err: ErrOverrun})
 		state.overrunDuration = 0
 	}
 	state.overrunDuration = min(max(4*state.overrunDuration, penaltyDuration), maxOverrunPenalty)
@@ -134,19 +139,40 @@ func (l *senderLimits) recordInvalidShard(relay *peer) {
 	}
 }
 
-// admitBatch charges a signed broadcast of byteCount. Each validator has its part of the firm's rate even if
-// another one floods.
-func (l *senderLimits) admitBatch(sender *peer, byteCount int) bool {
-	if byteCount >= minBatchBytes/2 {
-		return true
-	}
+// getBatchLimiters returns those of small batches: the sender's own, its part of its firm's, and the one that its firm shares.
+func (l *senderLimits) getBatchLimiters(sender *peer) (own, reserved, shared *rate.Limiter) {
 	state, honestRate := l.senders.obtain(sender.id), 1/l.computeBatchInterval().Seconds()
-	if !l.takeTokens(&state.smallBatches, receiverTolerance*honestRate, smallBatchBurstSeconds*honestRate, 1) {
-		return false
+	firmRate, burst := firmSmallBatches+sharedSmallBatches*sender.firm.weight, smallBatchBurstSeconds*honestRate
+	return l.configureLimiter(&state.smallBatches, receiverTolerance*honestRate, burst),
+		l.configureLimiter(&state.reservedBatches, max(firmRate/float64(len(sender.firm.validators)), 1), burst),
+		l.configureLimiter(l.smallBatches.obtain(sender.firm.id), firmRate, smallBatchBurstSeconds*firmRate)
+}
+
+// admitBatch charges a broadcast of byteCount, this validator's included. A sender can check only its own rate alone, so only
+// that is an offence.
+func (l *senderLimits) admitBatch(sender *peer, byteCount int) (isWithinOwnRate, isWithinFirmRate bool) {
+	if byteCount >= minBatchBytes/2 {
+		return true, true
 	}
-	firmRate := firmSmallBatches + sharedSmallBatches*sender.firm.weight
-	return l.takeTokens(&state.reservedBatches, max(firmRate/float64(len(sender.firm.validators)), 1), smallBatchBurstSeconds*honestRate, 1) ||
-		l.takeTokens(l.smallBatches.obtain(sender.firm.id), firmRate, smallBatchBurstSeconds*firmRate, 1)
+	own, reserved, shared := l.getBatchLimiters(sender)
+	now := l.getLimiterTime()
+	if !own.AllowN(now, 1) {
+		return false, false
+	}
+	return true, reserved.AllowN(now, 1) || shared.AllowN(now, 1)
+}
+
+// maySendBatch reports that receivers would admit a batch of byteCount after buildCount earlier ones, even if the builds shrink
+// them all. It leaves half of each burst for their delays, and a large batch half of that, so small ones cannot block it.
+func (l *senderLimits) maySendBatch(byteCount, buildCount int) bool {
+	own, reserved, shared := l.getBatchLimiters(l.self)
+	hasTokens := func(limiter *rate.Limiter, spareShare float64) bool {
+		return limiter.TokensAt(l.getLimiterTime()) >= spareShare*float64(limiter.Burst())+float64(buildCount+1)
+	}
+	if byteCount >= minBatchBytes/2 {
+		return hasTokens(own, 0.25)
+	}
+	return hasTokens(own, 0.5) && (hasTokens(reserved, 0) || hasTokens(shared, 0.5))
 }
 
 // admitForward charges a forwarded transaction of byteCount. It refuses all once a block has been overdue for lossTimeout,

@@ -84,7 +84,7 @@ func (c *Core) planCut() (source cutSource, cutTime time.Duration) {
 	case !c.isSender || c.queue.isEmpty() || !c.canSend() || c.freeWorkerCount == 0 || c.chain.isBlockOverdue(c.now):
 		return nil, never
 	case len(c.queue.lost) > 0:
-		return nil, c.window.getSendTime()
+		return nil, c.limitCutTime(c.window.getSendTime(), c.queue.lost[0].byteCount)
 	case !c.carriesBacklog():
 		return c.queue.getTransfers(), c.computeCutTime(c.queue.getTransfers())
 	}
@@ -113,7 +113,15 @@ func (c *Core) carriesBacklog() bool {
 }
 
 func (c *Core) computeCutTime(source cutSource) time.Duration {
-	return max(c.queue.getCutTime(source, c.computeBatchBytes()), c.window.getSendTime(), c.now)
+	return c.limitCutTime(max(c.queue.getCutTime(source, c.computeBatchBytes()), c.window.getSendTime()), source.countBytes())
+}
+
+// limitCutTime returns never while the receivers' limits postpone a batch of byteCount that is due at dueTime.
+func (c *Core) limitCutTime(dueTime time.Duration, byteCount int) time.Duration {
+	if dueTime <= c.now && !c.limits.maySendBatch(byteCount, c.buildCount) {
+		return never
+	}
+	return max(dueTime, c.now)
 }
 
 // computeBatchBytes returns the size at which a proposal can list the batches of a round. The margin covers
@@ -140,9 +148,7 @@ func (c *Core) getOperationCutTime() time.Duration {
 	if operations.IsEmpty() || !c.canSend() || c.freeWorkerCount == 0 || c.window.isSilent() || !c.isSender && !c.queue.hasOwnOperation() {
 		return never
 	}
-	// All validators of a firm together stay within its rate of small batches, and each has one a second.
-	firmInterval := min(time.Second*time.Duration(len(c.self.firm.validators))/firmSmallBatches, time.Second)
-	return operations.lastCutTime + max(c.computeBatchInterval(), firmInterval)
+	return c.limitCutTime(operations.lastCutTime+c.computeBatchInterval(), operations.GetTotalCost())
 }
 
 // cutBatch takes the transactions of the next batch from a source of planCut.
@@ -177,6 +183,7 @@ func (c *Core) startBuild(transactions []QueuedTransaction, byteCount int) {
 	job.flight.senderRate = c.shares.getRate(c.self)
 	copy(job.Header.Metadata[:], codec.Encode(&report))
 	c.shares.recordBroadcast(c.self, shardBytes, report)
+	c.buildCount++
 	c.emit(job)
 	c.routeQueue()
 }
@@ -192,7 +199,7 @@ func (c *Core) computeParity(hasOwnBacklog bool) Parity {
 }
 
 func (c *Core) handleBuiltBatch(event BatchBuilt) {
-	c.freeWorkerCount++
+	c.freeWorkerCount, c.buildCount = c.freeWorkerCount+1, c.buildCount-1
 	job := event.Job
 	c.queue.finishBatch(job.Transactions...)
 	for _, replacement := range event.Replacements {
@@ -218,6 +225,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 			listableTime = never
 		}
 		c.window.refundFlight(job.flight, 1-float64(event.Batch.ByteCount)/float64(job.byteCount))
+		c.limits.admitBatch(c.self, event.Batch.ByteCount)
 		c.reception.sendCodeword(event.Codeword, job.flight)
 		c.reception.copyAssignments(event.Codeword, job.Parity)
 		c.insertBatch(event.Batch, c.self, true, listableTime)
@@ -234,6 +242,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 			c.queue.pushSubmission(s.Transaction)
 		default:
 			c.submissions.remove(s) // It can take no position.
+			c.hasStaleBacklog = true
 		}
 	}
 }

@@ -47,25 +47,26 @@ func (c *Core) startSweep() {
 	}
 }
 
-// sweepSubmissions removes the expired ones that are in no batch, and returns those that have long waited to be forwarded, or for
-// their batcher. That drops what can take no position, such as what catch-up has certified, and this would look like a missed deadline.
-func (c *Core) sweepSubmissions() (oldForwards []*Transaction) {
+// sweepSubmissions removes the expired ones that are in no batch, and returns those that have long waited. One that can take no position,
+// such as what catch-up has certified, would look like a missed deadline of its forward, or leave its batch nearly empty.
+func (c *Core) sweepSubmissions() (waiting []*Transaction) {
 	if !c.submissions.hasUnbatched() {
 		return nil
 	}
 	var expired []*Transaction
-	ledgerTime, isForwarding := c.chain.estimateLedgerTime(c.now), !c.isSender && !c.chain.isBlockOverdue(c.now)
+	ledgerTime, needsCheck := c.chain.estimateLedgerTime(c.now), c.hasStaleBacklog || !c.isSender && !c.chain.isBlockOverdue(c.now)
+	c.hasStaleBacklog = false
 	for _, s := range c.submissions.byFingerprint {
 		switch {
 		case s.isBatched:
 		case s.Expiry <= ledgerTime:
 			expired = append(expired, s.Transaction)
-		case isForwarding && c.now-s.acceptTime >= sweepInterval:
-			oldForwards = append(oldForwards, s.Transaction)
+		case needsCheck && c.now-s.acceptTime >= sweepInterval:
+			waiting = append(waiting, s.Transaction)
 		}
 	}
 	c.removeUnbatched(expired)
-	return oldForwards
+	return waiting
 }
 
 func (c *Core) removeUnbatched(transactions []*Transaction) {

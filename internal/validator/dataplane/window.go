@@ -250,7 +250,7 @@ func (w *window) probeOverdueBatches(firmSenderCount int) (hasProbed bool) {
 func (w *window) isOutboundIsolated() bool {
 	// A block within the base delay may have had its votes before a halt, and one after a halt may precede the answers.
 	baseDelay, timeout := w.capacity.getBaseDelay(), w.computeTimeout()
-	return w.isSilent() && w.chain.lastBlockTime > w.silenceStart+baseDelay && w.now-w.silenceStart > timeout+baseDelay && w.chain.isSteady(w.now, timeout)
+	return w.isSilent() && w.chain.lastBlockTime > w.silenceStart+baseDelay && w.now-w.silenceStart > timeout+baseDelay && w.chain.computeSendingTime(w.now, w.silenceStart) > timeout
 }
 
 func (w *window) computeTimeout() time.Duration {

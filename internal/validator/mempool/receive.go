@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
@@ -67,9 +68,22 @@ func (p *Pool) handleQueuedMessage(m *queuedMessage) {
 	queuedMessages.Put(m)
 }
 
+// openCodeword also accepts the sender's key of the next epoch, and that of a recent block, because validators do not change
+// epochs at the same moment.
 func (p *Pool) openCodeword(sender *protocol.Validator, shard *erasure.Shard) dataplane.Codeword {
 	if codeword := erasure.Open(p.network, sender.Keys.Signing, shard); codeword != nil {
 		return codeword
+	}
+	registries, triedKeys := *p.registries.Load(), []protocol.PublicKey{sender.Keys.Signing}
+	for _, snapshot := range []*protocol.Snapshot{registries[len(registries)-1].Snapshot, registries[0].Snapshot, registries[0].NextSnapshot} {
+		for index := range snapshot.Validators {
+			if adjacent := &snapshot.Validators[index]; adjacent.ID == sender.ID && !slices.Contains(triedKeys, adjacent.Keys.Signing) {
+				if codeword := erasure.Open(p.network, adjacent.Keys.Signing, shard); codeword != nil {
+					return codeword
+				}
+				triedKeys = append(triedKeys, adjacent.Keys.Signing)
+			}
+		}
 	}
 	return nil
 }

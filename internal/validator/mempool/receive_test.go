@@ -3,10 +3,14 @@ package mempool
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"testing"
 
+	"github.com/dovetail-clearing/dovetail/internal/signature"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/registry"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -67,5 +71,32 @@ func BenchmarkInbox(b *testing.B) {
 		}
 		p.mutex.Unlock()
 		p.drainInbox(<-p.inbox)
+	}
+}
+
+func TestShardsOfTheAdjacentEpochsKeysAreValid(t *testing.T) {
+	var keys [4]ed25519.PrivateKey
+	var snapshots [4]*protocol.Snapshot
+	for epoch := range keys {
+		keys[epoch] = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(epoch)}, ed25519.SeedSize))
+		validator := protocol.Validator{Keys: protocol.ValidatorKeys{Signing: protocol.PublicKey(keys[epoch].Public().(ed25519.PublicKey))}}
+		snapshots[epoch] = &protocol.Snapshot{Validators: []protocol.Validator{validator}}
+	}
+	current := &registry.Registry{Snapshot: snapshots[1], NextSnapshot: snapshots[2]}
+	for name, test := range map[string]struct {
+		oldest   *registry.Registry
+		expected []bool
+	}{
+		"soon after the boundary": {&registry.Registry{Snapshot: snapshots[0], NextSnapshot: snapshots[1]}, []bool{true, true, true, false}},
+		"later":                   {current, []bool{false, true, true, false}},
+	} {
+		p := new(Pool)
+		p.registries.Store(&recentRegistries{current, test.oldest})
+		for epoch, key := range keys {
+			shard := require.Value(erasure.Encode(p.network, erasure.Header{ShardCount: 3}, []byte{1}, signature.NewSigner(key))).GetShard(0)
+			if isValid := p.openCodeword(&snapshots[1].Validators[0], &shard) != nil; isValid != test.expected[epoch] {
+				t.Errorf("%s: in epoch 1, isValid is %t for the key of epoch %d", name, isValid, epoch)
+			}
+		}
 	}
 }

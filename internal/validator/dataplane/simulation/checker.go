@@ -36,6 +36,8 @@ type checker struct {
 	// totals has the cumulative values of the timeline's counters at the last whole second.
 	totals   Second
 	busyTime time.Duration
+	// longestGap is the longest time without a block so far.
+	longestGap time.Duration
 }
 
 // observation is what the checks know of one validator.
@@ -51,6 +53,8 @@ type observation struct {
 	peakWindowBytes int
 	// isolatedTime is for how long it has been outbound-isolated with a transfer to deliver, while blocks were certified.
 	isolatedTime time.Duration
+	// disturbedTime is when it was last unable to send, by a fault or a lag of its own.
+	disturbedTime time.Duration
 }
 
 func (s *simulator) reportViolation(check Check, format string, arguments ...any) {
@@ -85,7 +89,11 @@ func (s *simulator) recordBlock(b *block, certifiedCount int) {
 }
 
 func (s *simulator) sampleNodes() {
+	s.longestGap = max(s.longestGap, s.computeBlockAge())
 	for _, n := range s.nodes {
+		if !n.isRunning() || n.isPartitioned || n.isOutboundIsolated || n.deliveryErr != nil {
+			n.disturbedTime = s.now
+		}
 		if !n.isRunning() {
 			n.lagObservation, n.isolatedTime = lagObservation{}, 0
 			continue

@@ -14,6 +14,7 @@ const (
 	// A client looks at each of its open transfers once in pollInterval, and retries a refusal after retryDelay.
 	pollInterval, retryDelay    = 250 * time.Millisecond, 500 * time.Millisecond
 	gatewayCount, fallbackCount = 2, 2
+	operationBytes              = 200
 )
 
 // firm has a firm's validators and its client.
@@ -32,6 +33,8 @@ type transfer struct {
 	height uint64
 	// isSpam marks a transfer of a faulty validator, which has no client.
 	isSpam bool
+	// floodTarget, unless it is nil, gets every attempt.
+	floodTarget *node
 	// outcomeTime is 0 until a validator that has accepted it has applied its block.
 	sendTime, retryTime, outcomeTime time.Duration
 	// acceptors have accepted it, the last one at acceptTime.
@@ -100,12 +103,20 @@ func (s *simulator) runClients() {
 	rate := phase.Rate + phase.FloodRate
 	for rate > 0 && s.nextArrivalTime <= s.now {
 		s.nextArrivalTime += time.Duration(s.random.ExpFloat64() / rate * float64(time.Second))
-		firm := 0
-		if s.random.Float64()*rate < phase.Rate {
+		firm, isFlood := 0, s.random.Float64()*rate >= phase.Rate
+		if !isFlood {
 			firm, _ = slices.BinarySearch(s.firmWeights, s.random.Float64()*s.firmWeights[len(s.firms)-1])
 		}
 		t := s.newTransfer(protocol.FirmID(firm), s.TransferBytes*4/5+s.random.IntN(s.TransferBytes*2/5))
 		t.attempt, *bucket = s.random.IntN(gatewayCount), append(*bucket, t)
+		s.openCount++
+		if isFlood && s.FloodTargets != nil {
+			t.floodTarget = s.firms[drawElement(s.random, s.FloodTargets...)].nodes[0]
+		}
+	}
+	if rate > 0 && s.OperationInterval > 0 && s.now%s.OperationInterval == 0 {
+		t := s.newTransfer(protocol.FirmID(int(s.now/s.OperationInterval)%len(s.firms)), operationBytes)
+		t.IsOperation, *bucket = true, append(*bucket, t)
 		s.openCount++
 	}
 	s.nextArrivalTime = max(s.nextArrivalTime, s.now)
@@ -151,7 +162,12 @@ func (f *firm) selectTarget(t *transfer) *node {
 
 func (s *simulator) submitTransfer(t *transfer) {
 	n := s.firms[t.Firm].selectTarget(t)
-	if s.UsesAnyValidator {
+	if t.floodTarget != nil {
+		n = t.floodTarget
+		if s.FloodRetryShare > 0 && t.acceptCount == 0 && s.random.Float64() < s.FloodRetryShare {
+			t.floodTarget = nil
+		}
+	} else if s.UsesAnyValidator {
 		n = drawElement(s.random, s.nodes...)
 	} else if s.RetriesOnHost && t.acceptCount > 0 {
 		first := int(t.acceptors[0].ID)
@@ -163,7 +179,7 @@ func (s *simulator) submitTransfer(t *transfer) {
 	}
 	n.now = max(n.now, s.now)
 	if !n.hasApplied(t.height) && !n.core.HasTransaction(&t.Transaction) {
-		if n.core.CheckAdmission(n.now, t.Firm, false) != nil {
+		if n.core.CheckAdmission(n.now, t.Firm, t.IsOperation) != nil {
 			s.result.RefusalCount++
 			n.addOverhead(refusalCost)
 			return
@@ -171,6 +187,9 @@ func (s *simulator) submitTransfer(t *transfer) {
 		n.addOverhead(submissionCost)
 	}
 	if !n.hasApplied(t.height) {
+		if !n.core.HasTransaction(&t.Transaction) {
+			n.unbatchedTimes[t.Fingerprint] = n.now
+		}
 		n.handleEvent(dataplane.TransactionSubmitted{Transaction: &t.Transaction})
 	}
 	t.acceptors = append(slices.DeleteFunc(t.acceptors, func(other *node) bool { return other == n }), n)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -178,6 +179,7 @@ func (n *node) isListed(b *batch) bool {
 
 func (n *node) describeHead() dataplane.BlockApplied {
 	head := dataplane.BlockApplied{Height: n.GetHeight(), NextLimits: blockLimits, RoundInterval: n.simulator.RoundInterval, HasTimedTurns: true}
+	head.NextLimits.ByteCount = cmp.Or(n.simulator.BlockBytes, blockLimits.ByteCount)
 	if head.Height > 0 {
 		b := n.simulator.chain[head.Height-1]
 		head.Timestamp, head.Proposer, head.Manifest = b.certified.Header.Timestamp, b.proposer.ID, b.manifest

@@ -9,6 +9,8 @@ import (
 // The attacker freezes a batcher for freezeDuration, freezeReactionTime after it can know of it.
 const freezeDuration, freezeReactionTime = 4 * time.Second, 500 * time.Millisecond
 
+const stallInterval, stallGap = 3 * time.Second, 150 * time.Millisecond
+
 // activeFault is the state of one Fault.
 type activeFault struct {
 	Fault
@@ -62,7 +64,7 @@ func (s *simulator) createFaults() {
 // applyFaults runs between two steps.
 func (s *simulator) applyFaults() {
 	for _, f := range s.faults {
-		isActive := s.now >= f.Start && s.now < f.getEnd()
+		isActive := s.now >= f.Start && s.now < f.getEnd() && (f.Kind != FaultStall || (s.now-f.Start)%stallInterval >= stallGap)
 		if isActive != f.isActive {
 			s.switchFault(f, isActive)
 		}
@@ -84,7 +86,7 @@ func (s *simulator) switchFault(f *activeFault, isActive bool) {
 			n.isPartitioned = isActive
 		case FaultOutboundIsolation:
 			n.isOutboundIsolated = isActive
-		case FaultPause, FaultFreezeBatchers, FaultFreezeKnown:
+		case FaultPause, FaultStall, FaultFreezeBatchers, FaultFreezeKnown:
 			n.isPaused = isActive
 		case FaultKill:
 			if isActive {

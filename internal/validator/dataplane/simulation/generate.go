@@ -89,3 +89,36 @@ func Generate(seed uint64) Scenario {
 	s.AddFault(fault)
 	return s
 }
+
+// GenerateAtLimits returns a scenario in which two of the data plane's rules meet. Consecutive seeds take turns with a flood that fills
+// the blocks, one that fills the links, a backlog that other validators certify first, and a quorum that stalls periodically.
+func GenerateAtLimits(seed uint64) Scenario {
+	random, s := rand.New(rand.NewPCG(seed, 2)), NewScenario(seed, disturbanceStart)
+	s.ValidatorCount, s.FirmCount, s.OmitsUnusedEntries = 8+random.IntN(8), 4+random.IntN(3), false
+	s.Phases[0].Rate, s.OperationInterval, s.CostFactor = 600, 500*time.Millisecond, 1
+	s.Network.Jitter, s.Network.LossRate = drawElement(random, 0, 20*time.Millisecond, 100*time.Millisecond), drawElement(random, 0, 0.001, 0.01)
+	for _, firm := range random.Perm(s.FirmCount)[:2+random.IntN(s.FirmCount-1)] {
+		s.FloodTargets = append(s.FloodTargets, protocol.FirmID(firm))
+	}
+	flood := Phase{Duration: time.Duration(8+random.IntN(6)) * time.Second, Rate: s.Phases[0].Rate, FloodRate: 6000}
+	switch seed % 4 {
+	case 0:
+		s.BlockBytes = 4 << 20
+		s.Phases = append(s.Phases, flood, Phase{Duration: 4*flood.Duration + recoveryMargin, Rate: flood.Rate})
+	case 1:
+		s.Network.ValidatorMegabits, s.TransferBytes = 100, 5*transferBytes
+		s.Phases = append(s.Phases, flood, Phase{Duration: 4*flood.Duration + recoveryMargin, Rate: flood.Rate})
+	case 2:
+		// The clients repeat most of a burst at other validators once its first one is cut off.
+		s.FloodTargets, s.FloodRetryShare = []protocol.FirmID{0}, 0.95
+		s.Phases = append(s.Phases, Phase{Duration: 250 * time.Millisecond, Rate: flood.Rate, FloodRate: 100_000}, s.Phases[0])
+		s.AddFault(Fault{Kind: FaultPartition, Start: disturbanceStart, Duration: time.Duration(12+random.IntN(10)) * time.Second, Validators: []protocol.ValidatorID{0}})
+	case 3:
+		s.RoundInterval, s.Phases[0].Rate, s.TransferBytes, s.ClientTimeout = 50*time.Millisecond, 40, 10*transferBytes, time.Minute
+		s.Network.MaxDelay, s.Network.Jitter, s.Network.LossRate, s.Step = 5*time.Millisecond, 0, 0, 5*time.Millisecond
+		s.ValidatorCount, s.FirmCount, s.FirstFirmStakeFactor, s.FloodTargets = 4, 4, 0.4, nil
+		s.Faults = []Fault{{Kind: FaultKill, Start: disturbanceStart, Duration: 45 * time.Second, Firms: []protocol.FirmID{3}}}
+		s.AddFault(Fault{Kind: FaultStall, Start: disturbanceStart, Duration: 45 * time.Second, Firms: []protocol.FirmID{2}})
+	}
+	return s
+}

@@ -24,6 +24,8 @@ const (
 	CheckFairShare     Check = "fair share"
 	CheckCertified     Check = "all certified"
 	CheckUsualLatency  Check = "usual latency"
+	CheckBoundedWait   Check = "bounded wait"
+	CheckOperations    Check = "operations first"
 	CheckNoFalseBlame  Check = "no false blame"
 )
 
@@ -37,14 +39,17 @@ const (
 	// These bound each validator's queues.
 	maxQueuedBytes, maxValidationBytes, maxHeldBytes = 128 << 20, 64 << 20, 320 << 20
 
-	// A validator that is laggingBlockCount blocks behind says so within lagDetectionTime. At three times that lag it
+	// A validator that is laggingBlockCount blocks and minLag behind says so within lagDetectionTime. At three times that lag it
 	// soon gets no shards.
-	laggingBlockCount                    = 3
+	laggingBlockCount, minLag            = 3, 3 * time.Second
 	lagDetectionTime, unsubscriptionTime = time.Second, 3 * time.Second
 	// A lag shrinks within each lagCheckInterval.
 	lagCheckInterval = 20 * time.Second
 	// isolationDetectionTime covers a forward's timeout, the probes, and the second in which the answer is due.
 	isolationDetectionTime = 5 * time.Second
+
+	// An accepted transaction is in a batch within maxUnbatchedTime, plus maxHaltFactor times the longest time without a block.
+	maxUnbatchedTime, maxHaltFactor = 10 * time.Second, 4
 
 	// The usual latency is measured from warmUpTime until settlingTime before the first disturbance, and the
 	// final one in the load's last finalTime.
@@ -105,6 +110,19 @@ func (s *simulator) checkNode(n *node) {
 	n.accused = nil
 	s.checkLag(n)
 	s.checkDelivery(n)
+	if s.now%time.Second == 0 {
+		s.checkWaits(n)
+	}
+}
+
+func (s *simulator) checkWaits(n *node) {
+	oldestTime := s.now
+	for _, startTime := range n.unbatchedTimes {
+		oldestTime = min(oldestTime, startTime)
+	}
+	if wait, limit := s.now-max(oldestTime, n.disturbedTime), maxUnbatchedTime+maxHaltFactor*s.longestGap; wait > limit {
+		s.reportViolation(CheckBoundedWait, "a transaction has waited at validator %d for %v, expected a batch within %v", n.ID, wait, limit)
+	}
 }
 
 // isUndisturbed reports whether no fault and no load above the first phase's lasts between start and end.
@@ -132,8 +150,8 @@ func (s *Scenario) listDisturbances() []Fault {
 }
 
 func (s *simulator) checkLag(n *node) {
-	lag := n.getLag()
-	if lag < laggingBlockCount {
+	lag, lagLimit := n.getLag(), max(laggingBlockCount, uint64(minLag/s.RoundInterval))
+	if lag < lagLimit {
 		n.lagObservation = lagObservation{}
 		return
 	}
@@ -148,7 +166,7 @@ func (s *simulator) checkLag(n *node) {
 	if n.lagDuration > lagDetectionTime && n.deliveryErr == nil {
 		s.reportViolation(CheckCannotDeliver, "validator %d accepts transfers while it is %d blocks behind", n.ID, lag)
 	}
-	if n.farDuration += sampleInterval; lag < 3*laggingBlockCount {
+	if n.farDuration += sampleInterval; lag < 3*lagLimit {
 		n.farDuration = 0
 	}
 	// Byzantine validators can send it shards anyway, and nobody hears the request of an outbound-isolated one.
@@ -163,11 +181,15 @@ func (s *simulator) checkLag(n *node) {
 
 func (f *activeFault) isAttacking() bool { return f.isActive && f.Kind.isByzantine() }
 
-func (s *simulator) checkDelivery(n *node) {
-	blockAge := s.now
-	if len(s.chain) > 0 {
-		blockAge -= s.chain[len(s.chain)-1].certifiedTime
+func (s *simulator) computeBlockAge() time.Duration {
+	if len(s.chain) == 0 {
+		return s.now
 	}
+	return s.now - s.chain[len(s.chain)-1].certifiedTime
+}
+
+func (s *simulator) checkDelivery(n *node) {
+	blockAge := s.computeBlockAge()
 	if n.isOutboundIsolated && n.statistics.SubmissionCount > 0 && n.deliveryErr == nil && blockAge < 3*roundInterval/2 {
 		n.isolatedTime += sampleInterval
 	} else {
@@ -241,10 +263,12 @@ func (s *simulator) checkResult() {
 	if n, name := s.findBusyState(); n != nil && !s.EndsWithLoad {
 		s.reportViolation(CheckBatchLifetime, "validator %d still has %s", n.ID, name)
 	}
-	if float64(r.BatchedBytes) > maxBatchedRatio*float64(r.PayloadBytes) {
+	// A quorum that stalls again and again answers too late for the loss timeout.
+	hasStall := slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == FaultStall })
+	if !hasStall && float64(r.BatchedBytes) > maxBatchedRatio*float64(r.PayloadBytes) {
 		s.reportViolation(CheckOneCopy, "batchers sent %d bytes for a payload of %d", r.BatchedBytes, r.PayloadBytes)
 	}
-	if !slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind.isByzantine() }) && float64(r.ReceivedBytes) > maxReceivedRatio*float64(r.PayloadBytes) {
+	if !hasStall && !slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind.isByzantine() }) && float64(r.ReceivedBytes) > maxReceivedRatio*float64(r.PayloadBytes) {
 		s.reportViolation(CheckOneCopy, "a validator received %d bytes for a payload of %d", r.ReceivedBytes, r.PayloadBytes)
 	}
 	s.checkLatencies()
@@ -259,6 +283,11 @@ func (s *simulator) checkLatencies() {
 	r.UsualP99 = r.ComputeP99(warmUpTime, firstStart-settlingTime, nil)
 	if p99 := r.ComputeP99(loadEnd-finalTime, loadEnd, nil); s.isUndisturbed(loadEnd-finalTime, loadEnd) && p99 > r.UsualP99*5/4 {
 		s.reportViolation(CheckUsualLatency, "the final p99 is %v, and the usual one %v", p99, r.UsualP99)
+	}
+	for _, t := range s.transfers {
+		if latency := t.getLatency(); t.IsOperation && len(s.Faults) == 0 && latency > r.UsualP99+maxAddedDelay {
+			s.reportViolation(CheckOperations, "an operation of firm %d at %v took %v, and the usual p99 is %v", t.Firm, t.sendTime, latency, r.UsualP99)
+		}
 	}
 	if len(disturbances) != 1 {
 		return

@@ -42,6 +42,8 @@ func TestEveryCheckCanFail(t *testing.T) {
 		CheckFairShare:    delayTransfersIn(FaultFalseBacklog),
 		CheckCertified:    func(s *simulator, _ *node) { s.openCount++ },
 		CheckUsualLatency: func(s *simulator, _ *node) { delayTransfers(s) },
+		CheckBoundedWait:  func(s *simulator, n *node) { n.unbatchedTimes[1] = s.now - time.Hour },
+		CheckOperations:   func(s *simulator, _ *node) { s.transfers[0].IsOperation, s.transfers[0].outcomeTime = true, 0 },
 		CheckNoFalseBlame: func(s *simulator, n *node) { n.accused = s.nodes[1:2] },
 	} {
 		t.Run(string(check), func(t *testing.T) {

@@ -37,7 +37,7 @@ var controls = []struct {
 		"TestBurstOfOneFirmDoesNotDelayOthers", CheckFairShare,
 	},
 	{
-		"limit_of_small_batches", "sender_limits.go", "if byteCount >= minBatchBytes/2 {", "if true {",
+		"limit_of_small_batches", "sender_limits.go", "if !own.AllowN(now, 1) {", "if true {\nreturn true, true\n} else if !own.AllowN(now, 1) {",
 		"TestTinyBatchesOfOneValidatorDoNotDelayOthers", CheckBoundedQueues,
 	},
 	{
@@ -89,6 +89,15 @@ var unitControls = []struct{ name, file, original, replacement, test string }{
 	{"held_share_by_firm", "sender_limits.go", "float64(firmCharge) > firmLimit", "true", "TestIncompleteBroadcastsOfAFaultyMinorityLeaveAGatewayItsFirmsShare"},
 	{"bound_of_feigned_loss", "conditions.go", "if a.outbound == nil {", "if false {", "TestBatcherCanFeignOnlyTheLossOfFaultyRelays"},
 	{"outpaced", "reception.go", "return r.now < r.outpacedUntil", "return false", "TestOnlyAnOutpacedValidatorKeepsReceivingBehindSlowWorkers"},
+	{"classes_of_a_block", "batch_store.go", "return classify(h.sender, h.content.Firm, h.content.HasOnlyOperations)", "return classOwnFirm", "TestFullBlockListsOperationsAndTheOwnFirmForAnyPlacementOfAFlood"},
+	{"classes_of_held_bytes", "sender_limits.go", "if len(classes) == 0 ||", "if true ||", "TestHeldBatchesOfOneClassStopNoOtherClass"},
+	{"share_of_the_own_firm", "sending.go", "c.queue.ownShare = min(", "_ = min(", "TestOwnFirmKeepsItsShareOfTheQueueBesideALargerFirm"},
+	{"limits_of_the_receivers", "sending.go", "if dueTime <= c.now &&", "if false &&", "TestReceiverAdmitsEveryBatchOfHonestSenders"},
+	{"one_restart_of_a_timeout", "chain.go", "return now - startTime", "return now - max(startTime, c.resumeTimes[0])", "TestTimeoutsFireUnderAnyPeriodicPatternOfBlocks"},
+	{"admission_of_deferrals", "admission.go", "a.deferred.queue.GetFlow(firm).GetOldestTime()", "never", "TestDeferredTransactionsCountInAdmission"},
+	{"admission_after_a_dip", "admission.go", "limitEnd := a.limitEnds.obtain(firm)", "limitEnd := new(time.Duration)", "TestDipOfABacklogAdmitsNoMoreThanItsLimit"},
+	{"admission_in_a_short_halt", "admission.go", " && a.now-a.overloadTime > lossTimeout", "", "TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt"},
+	{"backlog_of_forwards", "forwarder.go", "f.isFilling = f.window.flightBytes <", "_ = f.window.flightBytes <", "TestBacklogThatOutlastsTheForwardRateLeavesInOwnBatches"},
 	{"batches_of_a_proposal", "selection.go", "maxManifestCopies/max(", "100*maxManifestCopies/max(", "TestProposalListsFewerBatchesAmongMoreValidators"},
 }
 

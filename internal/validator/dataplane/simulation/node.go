@@ -8,6 +8,7 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/validator/catchup"
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
+	"github.com/dovetail-clearing/dovetail/internal/validator/timeline"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -61,6 +62,8 @@ type process struct {
 	fetchIDs    map[protocol.Hash]catchup.FetchID
 	fetches     map[catchup.FetchID]dataplane.FetchBatch
 	lastFetchID catchup.FetchID
+	// unbatchedTimes has, by fingerprint, since when each submission that no batch has is waiting.
+	unbatchedTimes map[uint64]time.Duration
 }
 
 func (n *node) isRunning() bool { return n.process != nil && !n.isPaused }
@@ -72,7 +75,7 @@ func (n *node) startProcess() {
 	s := n.simulator
 	n.now = s.now
 	n.loseBatches()
-	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch)}
+	n.process = &process{fetchIDs: make(map[protocol.Hash]catchup.FetchID), fetches: make(map[catchup.FetchID]dataplane.FetchBatch), unbatchedTimes: make(map[uint64]time.Duration)}
 	n.workers = make([]thread, max(int(s.CoresPerHost)/s.ValidatorsPerHost, 1))
 	n.startTransport()
 	n.startConsensus()
@@ -87,7 +90,7 @@ func (n *node) startDataPlane() {
 	n.core = dataplane.New(dataplane.Config{
 		OpenCodeword: n.openCodeword,
 		WorkerCount:  jobsPerWorker * len(n.workers), FirstSequence: uint64(n.now.Microseconds()) + 1,
-		Head: n.describeHead(), Random: n.random,
+		Head: n.describeHead(), Random: n.random, OnProgress: n.recordProgress,
 	}, n.now)
 	n.catchUp = catchup.NewCore(catchup.Config{
 		Host: n, Random: n.random, MaxReads: 2, GetLinkRate: n.scheduler.GetRate,
@@ -104,6 +107,15 @@ func (n *node) startDataPlane() {
 	n.handleEvent(dataplane.ValidatorsChanged{Snapshot: s.snapshot, Self: n.ID, IsMember: true})
 	if s.HasSites {
 		n.handleEvent(n.describeSites())
+	}
+}
+
+func (n *node) recordProgress(now time.Duration, event timeline.Event, transaction *dataplane.Transaction) {
+	switch event {
+	case timeline.Batched, timeline.Dropped:
+		delete(n.unbatchedTimes, transaction.Fingerprint)
+	case timeline.Requeued:
+		n.unbatchedTimes[transaction.Fingerprint] = now
 	}
 }
 

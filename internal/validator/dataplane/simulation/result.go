@@ -78,14 +78,18 @@ func computeQuantile(values []time.Duration, fraction float64) time.Duration {
 	return values[int(math.Ceil(fraction*float64(len(values))))-1]
 }
 
+func (t *transfer) getLatency() time.Duration {
+	if t.outcomeTime == 0 {
+		return unresolved
+	}
+	return t.outcomeTime - t.sendTime
+}
+
 func (s *simulator) summarizeLatencies() {
 	r := &s.result
 	bySecond := make(map[time.Duration][]time.Duration)
 	for _, t := range s.transfers {
-		value, second := unresolved, t.sendTime.Truncate(time.Second)
-		if t.outcomeTime != 0 {
-			value = t.outcomeTime - t.sendTime
-		}
+		value, second := t.getLatency(), t.sendTime.Truncate(time.Second)
 		r.latencies, bySecond[second] = append(r.latencies, latency{t.Firm, t.sendTime, value}), append(bySecond[second], value)
 	}
 	for second, values := range bySecond {

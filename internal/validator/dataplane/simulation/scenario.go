@@ -55,6 +55,14 @@ type Scenario struct {
 	Phases []Phase
 	// FirmZipf is the exponent of the firms' parts of the load, or 0 for 1.
 	FirmZipf float64
+	// FloodTargets, unless it is nil, are the firms whose first validators get the transfers of Phase.FloodRate.
+	FloodTargets []protocol.FirmID
+	// FloodRetryShare of those transfers are retried at other validators.
+	FloodRetryShare float64
+	// OperationInterval, unless it is 0, separates operations, which the firms send in turn.
+	OperationInterval time.Duration
+	// BlockBytes, unless it is 0, replaces the byte limit of a block.
+	BlockBytes int
 	// EndsWithLoad saves the time after the load, and omits the checks of the final state.
 	EndsWithLoad bool
 	// ClientTimeout is the time without an outcome after which a client also submits to another validator.
@@ -101,6 +109,8 @@ const (
 	// FaultOutboundIsolation drops what the targets send to the others.
 	FaultOutboundIsolation FaultKind = "outbound_isolation"
 	FaultPause             FaultKind = "pause"
+	// FaultStall pauses the targets, except for stallGap in each stallInterval.
+	FaultStall FaultKind = "stall"
 	// FaultKill restarts the targets with their applied blocks and no pending batch.
 	FaultKill FaultKind = "kill"
 	// FaultFreezeBatchers pauses each validator for freezeDuration once it is known as a batcher, up to StakeShare at once.

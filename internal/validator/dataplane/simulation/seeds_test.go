@@ -45,6 +45,16 @@ func TestRandomScenarios(t *testing.T) {
 	}
 }
 
+func TestRandomScenariosAtLimits(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount, 4); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, GenerateAtLimits(seed))
+		})
+	}
+}
+
 // Each seed violated a check because of the cause that names it.
 func TestPinnedSeeds(t *testing.T) {
 	t.Parallel()
