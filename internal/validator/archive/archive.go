@@ -84,7 +84,7 @@ func New(store Store, key Key, network protocol.Network) *Archive {
 		store: store, key: key, prefix: path.Join(formatDirectory, fmt.Sprintf("%x-%x", network[:8], fingerprint[:8])),
 	}
 	for class := range readClassCount {
-		a.limiters[class].slots = make(chan struct{}, class.GetMaxConcurrentReads())
+		a.limiters[class].slots = newCallSlots(class.GetMaxConcurrentReads())
 	}
 	a.readableNames.Store(new([2]string))
 	return a
@@ -141,11 +141,11 @@ func callStore[Value any](parent context.Context, a *Archive, timeout time.Durat
 	}
 	results := make(chan result, 1)
 	select {
-	case limiter.slots <- struct{}{}:
+	case limiter.slots.taken <- struct{}{}:
 		go func() {
-			value, err := call(ctx)
-			<-limiter.slots
-			results <- result{value, err}
+			var answer result
+			limiter.slots.runCall(ctx, func() { answer.value, answer.err = call(ctx) })
+			results <- answer
 		}()
 	case <-ctx.Done():
 	}

@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/store"
@@ -24,28 +24,33 @@ type Directory struct {
 	fileSystem vfs.FS
 	root       string
 	// writerName is in the names of this writer's temporary files and markers, also after a restart.
-	writerName string
-	// putMutex guards hasRemovedTemporaryFiles.
-	putMutex                 sync.Mutex
-	hasRemovedTemporaryFiles bool
+	writerName               string
+	putSlot                  *callSlots
+	hasRemovedTemporaryFiles atomic.Bool
 }
 
 // NewDirectory returns the store at root. Its first upload removes the temporary files of writerName, so if two validators
 // have one name, an upload of the other can fail once.
 func NewDirectory(fileSystem vfs.FS, root, writerName string) *Directory {
-	return &Directory{fileSystem: fileSystem, root: filepath.Clean(root), writerName: writerName}
+	return &Directory{fileSystem: fileSystem, root: filepath.Clean(root), writerName: writerName, putSlot: newCallSlots(1)}
 }
 
 func (d *Directory) String() string { return d.root }
 
 // Put implements Store.
-func (d *Directory) Put(ctx context.Context, name string, content io.Reader, replaces bool) error {
-	if !d.putMutex.TryLock() {
+func (d *Directory) Put(ctx context.Context, name string, content io.Reader, replaces bool) (err error) {
+	select {
+	case d.putSlot.taken <- struct{}{}:
+		d.putSlot.runCall(ctx, func() { err = d.writeObject(ctx, name, content, replaces) })
+		return err
+	default:
 		return errors.New("an earlier upload has not ended")
 	}
-	defer d.putMutex.Unlock()
+}
+
+func (d *Directory) writeObject(ctx context.Context, name string, content io.Reader, replaces bool) error {
 	prefix := filepath.Join(d.root, "upload-"+d.writerName+".")
-	if !d.hasRemovedTemporaryFiles {
+	if !d.hasRemovedTemporaryFiles.Swap(false) {
 		if err := store.RemoveUnlistedFiles(d.fileSystem, d.root, func(path string) bool { return !strings.HasPrefix(path, prefix) }); err != nil {
 			return err
 		}
@@ -56,9 +61,7 @@ func (d *Directory) Put(ctx context.Context, name string, content io.Reader, rep
 	if err == nil {
 		err = d.moveTemporaryFile(ctx, temporaryPath, name, replaces)
 	}
-	if d.hasRemovedTemporaryFiles = true; err != nil {
-		d.hasRemovedTemporaryFiles = d.fileSystem.Remove(temporaryPath) == nil
-	}
+	d.hasRemovedTemporaryFiles.Store(err == nil || d.fileSystem.Remove(temporaryPath) == nil)
 	return err
 }
 

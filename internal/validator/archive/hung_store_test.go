@@ -8,9 +8,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/archive"
+	"github.com/dovetail-clearing/dovetail/internal/vfs/memfs"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -45,6 +47,7 @@ func openAfterHang(t *testing.T, releasesCalls bool) (err error) {
 			close(store.released)
 		} else {
 			defer close(store.released)
+			time.Sleep(time.Minute)
 		}
 		if _, err = objects.Open(t.Context(), objectName); errors.Is(err, archive.ErrMissing) {
 			err = nil
@@ -58,5 +61,37 @@ func TestReadsResumeOnceAHungMountAnswers(t *testing.T) {
 }
 
 func TestReadsResumeOnceAHungMountIsReplaced(t *testing.T) {
-	require.ExpectFailure(t, "storage-replaced-mount-needs-restart", openAfterHang(t, false))
+	require.NoError(t, openAfterHang(t, false))
+}
+
+func TestLongHangHoldsFewThreadsAndEndsWithinItsOwnDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration = 30 * 24 * time.Hour
+		var isHung atomic.Bool
+		var hungCount atomic.Int64
+		disk, released := memfs.New(), make(chan struct{})
+		defer close(released)
+		require.NoError(t, disk.MakeDirectory("/archive"))
+		disk.SetHook(func(string, string) error {
+			if isHung.Load() {
+				hungCount.Add(1)
+				<-released
+			}
+			return nil
+		})
+		objects := archive.New(archive.NewDirectory(disk, "/archive", "writer"), archive.Key{}, protocol.Network{})
+		retryUpload := func() (err error) {
+			for endTime := time.Now().Add(outageDuration); time.Now().Before(endTime); time.Sleep(time.Hour) {
+				if err = objects.Upload(t.Context(), objectName, true, func(archive.Sink) ([]byte, error) { return nil, nil }); err == nil {
+					break
+				}
+			}
+			return err
+		}
+		if isHung.Store(true); retryUpload() == nil || hungCount.Load() > 16 {
+			t.Fatalf("%d calls hang, expected at most 16 and no upload", hungCount.Load())
+		}
+		isHung.Store(false)
+		require.NoError(t, retryUpload())
+	})
 }

@@ -37,7 +37,7 @@ func GetReadClass(ctx context.Context) ReadClass {
 
 // readLimiter is the state of one ReadClass.
 type readLimiter struct {
-	slots chan struct{}
+	slots *callSlots
 	// lastTimeout is nil before the first one.
 	lastTimeout atomic.Pointer[time.Time]
 }
