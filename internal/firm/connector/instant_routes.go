@@ -51,7 +51,7 @@ func (c *Connector) answerInstantPayments(call *call, message *iso20022.Message,
 		return problem
 	}
 	answers := make([]instantAnswer, len(message.Transactions))
-	err := c.finder.ForEachWithTimeout(call.request.Context(), len(answers), func(ctx context.Context, index int) error {
+	err := c.finder.ForEachTransaction(call.request.Context(), len(answers), func(ctx context.Context, index int) error {
 		return c.convertInstantAnswer(ctx, call.token, message, message.Transactions[index], &answers[index])
 	})
 	if err != nil {

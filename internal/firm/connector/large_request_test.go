@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 func TestLargeRequestsCompleteAtAnyLatency(t *testing.T) {
@@ -167,6 +168,31 @@ func TestReturnMessageReadsItsOriginalOnce(t *testing.T) {
 		})
 		if payee.requireStatuses(buildReturn("R", formatOriginal(1, 1), "1"), "ACSC"); readCount.Load() != 1 {
 			f.Errorf("the original was read %d times, expected 1", readCount.Load())
+		}
+	})
+}
+
+func TestLargeMessageLooksUpItsOriginalsWithAllPermits(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const count, roundTripTime = 1024, 100 * time.Millisecond
+		var returns, recalls []string
+		for number := range count {
+			returns = append(returns, fmt.Sprintf(`<TxInf><RtrId>R%d</RtrId>%s<RtrdIntrBkSttlmAmt Ccy="USD">1</RtrdIntrBkSttlmAmt>%s</TxInf>`, number, formatOriginal(number, number), toPayer))
+			recalls = append(recalls, buildRecallTransaction(fmt.Sprint("C", number), formatOriginal(number, number)))
+		}
+		for firm, message := range []string{buildRecall(recalls...), buildDocument("pacs.004.001.10", "PmtRtr", buildSettlementContent(returns))} {
+			var firstPassCount atomic.Int64
+			endTime := time.Now().Add(roundTripTime / 2)
+			sender := f.newInterceptedConnector(protocol.FirmID(firm), func(request *http.Request) error {
+				if isTransferRead(request) && time.Now().Before(endTime) {
+					firstPassCount.Add(1)
+					time.Sleep(roundTripTime)
+				}
+				return nil
+			})
+			if sender.sendRequest("/v1/iso20022", message); firstPassCount.Load() != lookup.MaxConcurrentLookups {
+				f.Errorf("firm %d made %d concurrent lookups, expected %d", firm, firstPassCount.Load(), lookup.MaxConcurrentLookups)
+			}
 		}
 	})
 }

@@ -151,7 +151,7 @@ type submittedTransaction struct {
 
 func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault *messageFault) *submission {
 	converted := &submission{kind: message.Kind, isCopy: message.Envelope.IsCopy, hasFault: fault != nil, transactions: make([]submittedTransaction, len(message.Transactions))}
-	_ = c.finder.ForEachWithTimeout(call.request.Context(), len(message.Transactions), func(ctx context.Context, index int) error {
+	_ = c.finder.ForEachTransaction(call.request.Context(), len(message.Transactions), func(ctx context.Context, index int) error {
 		transaction, submitted := message.Transactions[index], &converted.transactions[index]
 		submitted.status, submitted.fingerprint = transaction.NewStatus(), transaction.ComputeDigest()
 		submitted.firstID = c.ids.DeriveMessageID(transaction.References)

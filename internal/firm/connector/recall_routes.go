@@ -48,7 +48,7 @@ func (c *Connector) sendRecallDocument(call *call, message *iso20022.Message, re
 		return problems.New(client.CodeInvalidRequest, "the message is a %s, which takes no resubmission", message.Kind)
 	}
 	instructions, statuses := make([]*instruction, len(message.Transactions)), make([]iso20022.TransactionStatus, len(message.Transactions))
-	_ = c.finder.ForEachWithTimeout(call.request.Context(), len(instructions), func(ctx context.Context, index int) error {
+	_ = c.finder.ForEachTransaction(call.request.Context(), len(instructions), func(ctx context.Context, index int) error {
 		transaction := message.Transactions[index]
 		instructions[index], statuses[index] = convertDraft(c.newRecallConverter(call).ConvertTransaction(ctx, transaction, index, message.Envelope.IsCopy)), transaction.NewStatus()
 		return nil

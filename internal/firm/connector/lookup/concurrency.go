@@ -46,6 +46,18 @@ func (f *Finder) ForEachWithTimeout(parent context.Context, count int, visit fun
 	return ForEachIndex(count, func(index int) error { return visit(ctx, index) })
 }
 
+// transactionsPerWorker is the number of a message's transactions whose share of the memory budget covers the payment that one more worker reads.
+const transactionsPerWorker = 32
+
+// ForEachTransaction is ForEachWithTimeout for the transactions of a message, of which each may look up its subject. A large message
+// uses all permits of Finder.Lookups, because the round trips to a distant validator take most of its time.
+func (f *Finder) ForEachTransaction(parent context.Context, count int, visit func(ctx context.Context, index int) error) error {
+	ctx, cancel := f.NewReadContext(parent, count)
+	defer cancel()
+	workerCount := min(max(count/transactionsPerWorker, MaxWorkersPerRequest), MaxConcurrentLookups)
+	return ForEachIndexWithWorkers(count, workerCount, func(index int) error { return visit(ctx, index) })
+}
+
 const outageReadTimeout = time.Second
 
 // IsInOutage reports whether no validator answers reads, while fallbacks may carry payments.
