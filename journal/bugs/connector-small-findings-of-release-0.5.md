@@ -8,6 +8,7 @@ Model testers saw these once, or read them in the code or the manual. None has a
 | A `COPY` of a recall got 400 | It now gets the original's status, like a payment's | `TestEnvelopeOfAnotherFirmHasNoEffectForAnyKindOfMessage` |
 | Cancelling by `TxId` got 404 | Only the JSON key was looked up. The outcome is in `message`, as for `GET`, because a JSON payment with that key may be in flight | `TestQueuedMessageIsCancelledByItsTransactionID` |
 | A resubmission ignored `wait_ms` | The wait began after the marker, and now includes it | `TestMarkerOfAResubmissionCountsAgainstItsWait` |
+| A pacs.004 of 5,000 took 44 s at 40 ms from its validator | Eight workers looked up the originals, and now up to 32 do. Three alternating runs took 38.6 to 40.4 s before, and 16.6 to 18.1 s after. A lookup and a proof for each return, with 32 permits, take 12.5 s | `TestLargeMessageLooksUpItsOriginalsWithAllPermits` |
 
 These have no fix that keeps the other promises:
 

@@ -207,3 +207,33 @@ func TestAbsenceNamesNoHeightAfterItsLookup(t *testing.T) {
 		}
 	})
 }
+
+func TestArchivedRetryDelaysNoNewPaymentOfItsRequest(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		archivedKey := formatUETR(1)
+		payments := []string{buildPayment(archivedKey, "F1-1", "1")}
+		f.newConnector(0).requireBatchOutcomes("settled", payments...)
+		for index := range 600 {
+			payments = append(payments, buildPayment(fmt.Sprint("new-", index), "F1-1", "1"))
+		}
+		config := f.buildClientConfig(0, 0)
+		transport := config.HTTPClient.Transport
+		archive, lookupArchive := &hungArchive{RoundTripper: transport, archivedID: archivedKey}, &hungArchive{RoundTripper: transport, archivedID: "/lookup"}
+		archive.isHung.Store(true)
+		lookupArchive.isHung.Store(true)
+		config.ReadAttempts, config.HTTPClient = 0, &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if !strings.HasSuffix(request.URL.Path, "/lookup") {
+				return archive.RoundTrip(request)
+			}
+			body := require.Value(io.ReadAll(request.Body))
+			if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(archivedKey)) {
+				return lookupArchive.RoundTrip(request)
+			}
+			return transport.RoundTrip(request)
+		})}
+		response := f.newConnectorWith(config).requireResponse("/v1/payment-batches?wait_ms=10000", `{"payments": [`+strings.Join(payments, ",")+`]}`, http.StatusServiceUnavailable)
+		if settledCount := strings.Count(response.Body.String(), `"status":"settled"`); settledCount != 600 {
+			f.Errorf("%d payments have settled, expected the 600 new ones", settledCount)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -192,6 +193,34 @@ func TestLargeMessageLooksUpItsOriginalsWithAllPermits(t *testing.T) {
 			})
 			if sender.sendRequest("/v1/iso20022", message); firstPassCount.Load() != lookup.MaxConcurrentLookups {
 				f.Errorf("firm %d made %d concurrent lookups, expected %d", firm, firstPassCount.Load(), lookup.MaxConcurrentLookups)
+			}
+		}
+	})
+}
+
+func TestEachTransactionOfAMixedBatchIsChargedOrShared(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const count = 200
+		signer := &countingSigner{Signer: f.Secrets.Firms[0].Payment}
+		config := f.buildClientConfig(0, 0)
+		config.Signer = signer
+		payer := f.newConnectorWith(config)
+		f.Kill(2)
+		f.Kill(3)
+		// Every second payment is queueable. Measured, a payment with its own transaction takes at least 1,500 bytes more.
+		for _, paymentsPerAccount := range []int{1, 2, count} {
+			payments := make([]string, count)
+			for index := range payments {
+				payments[index] = editMessage(buildPlainPayment(fmt.Sprint(paymentsPerAccount, "-", index), "F1-1", "1"), "F0-1", fmt.Sprint("F0-", index/paymentsPerAccount))
+				if index%2 == 1 {
+					payments[index] = addFields(payments[index], formatDeadline("queue_until", time.Hour))
+				}
+			}
+			usedBytes, signatureCount := payer.budget.GetUsedBytes(), signer.count.Load()
+			payer.requireResponse("/v1/payment-batches?wait_ms=3000", `{"payments": [`+strings.Join(payments, ",")+`]}`, http.StatusServiceUnavailable, "pending")
+			extraBytes, transactionCount := payer.budget.GetUsedBytes()-usedBytes-count*memory.OpenPaymentBytes, min(int(signer.count.Load()-signatureCount), count)
+			if extraBytes < (transactionCount-4)*1500 {
+				f.Errorf("with %d payments for each account, %d transactions are charged %d bytes", paymentsPerAccount, transactionCount, extraBytes)
 			}
 		}
 	})

@@ -199,7 +199,7 @@ func (p *payer) startPayments(caller *tokens.Token, instructions []*instruction,
 			}
 		}
 	}
-	if err := admitted.memory.Resize(byteCount); err != nil {
+	if err := admitted.memory.Resize(byteCount + computeSequenceBytes(added)); err != nil {
 		return nil, err
 	}
 	if admitted.auditBatch, err = p.chargeInstructions(caller, added); err != nil {

@@ -69,7 +69,10 @@ func (p *payer) sendBatch(admitted *admission) {
 		go p.holdPayments(admitted, payments[admitted.blockedIndex:], admitted.blocker)
 		payments = payments[:admitted.blockedIndex]
 	}
-	for _, sequence := range groupByDebitAccount(payments) {
+	sequences := groupByDebitAccount(payments)
+	// Each change of kind starts another transaction.
+	slices.SortStableFunc(sequences, func(left, right []*payment) int { return cmp.Compare(left[0].transfer.Kind, right[0].transfer.Kind) })
+	for _, sequence := range sequences {
 		// Only SendInOrder keeps each account's payments in one transaction when it combines several accounts.
 		if countOwnPayments(admitted, sequence) == len(sequence) && countSharingPayments(sequence) == len(sequence) && !sequence[0].needsOwnSignature() {
 			ordered = append(ordered, sequence...)

@@ -2,13 +2,17 @@ package connector
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/finality"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/lookup"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/memory"
 	"github.com/dovetail-clearing/dovetail/internal/firm/connector/ordering"
+	"github.com/dovetail-clearing/dovetail/internal/firm/connector/permits"
 	"github.com/dovetail-clearing/dovetail/protocol"
 	"github.com/dovetail-clearing/dovetail/protocol/codec"
 )
@@ -62,6 +66,25 @@ func countSharingPayments(sequence []*payment) int {
 	return len(sequence)
 }
 
+// computeSequenceBytes returns the memory that instructions take because the kind changes between two payments from one account. The first
+// change needs a sendSequence for that account, and each one another transaction.
+func computeSequenceBytes(instructions []*instruction) (byteCount int) {
+	if len(instructions) < 2 {
+		return 0
+	}
+	lastKinds, hasSequence := make(map[protocol.AccountID]protocol.TransferKind), make(map[protocol.AccountID]bool)
+	for _, in := range instructions {
+		debit, kind := in.transfer.Debit, in.transfer.Kind
+		if lastKind, exists := lastKinds[debit]; exists && !kind.CanShareTransaction(lastKind) {
+			if byteCount += memory.ChainedTransactionBytes; !hasSequence[debit] {
+				byteCount, hasSequence[debit] = byteCount+memory.OwnTransactionBytes, true
+			}
+		}
+		lastKinds[debit] = kind
+	}
+	return byteCount
+}
+
 // sendSequence sends one request's payments from one account, so that they get the results of their order.
 func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 	if countSharingPayments(sequence) < len(sequence) && !p.finder.IsInOutage() {
@@ -98,6 +121,7 @@ func (p *payer) sendSequence(admitted *admission, sequence []*payment) {
 
 // finishDecidedPayments is finishIfDecided, with bulk lookups, for the payments of sequence that admitted started. It returns the other
 // payments in order, including those whose lookup failed. Without it, a retry costs a lookup for each payment and a proof for each return.
+// A payment whose entry is in an archive that does not answer has a position too, so it is sent apart, and no other waits for it.
 func (p *payer) finishDecidedPayments(admitted *admission, sequence []*payment) []*payment {
 	var ids []protocol.TransferID
 	indexes := make(map[protocol.TransferID]int)
@@ -108,10 +132,15 @@ func (p *payer) finishDecidedPayments(admitted *admission, sequence []*payment) 
 	}
 	ctx, cancel := context.WithTimeout(p.lifetime, decidedLookupTimeout)
 	defer cancel()
+	detectionContext := permits.WithOutageDetection(ctx)
+	var isOutage atomic.Bool
 	undecided, chunks := slices.Clone(sequence), slices.Collect(slices.Chunk(ids, client.MaxLookupIDs))
 	_ = lookup.ForEachIndex(len(chunks), func(chunkIndex int) error {
-		response, err := p.finder.LookUpOwnTransfers(ctx, chunks[chunkIndex])
-		if err != nil {
+		response, err := p.finder.LookUpOwnTransfers(detectionContext, chunks[chunkIndex])
+		if errors.Is(err, permits.ErrArchiveOutage) {
+			isOutage.Store(true)
+			return nil
+		} else if err != nil {
 			return err
 		}
 		records := make(map[protocol.TransferID]*client.TransferRecord)
@@ -131,7 +160,22 @@ func (p *payer) finishDecidedPayments(admitted *admission, sequence []*payment) 
 			return nil
 		})
 	})
+	if isOutage.Load() {
+		p.sendArchivedPayments(admitted, undecided)
+	}
 	return slices.DeleteFunc(undecided, func(next *payment) bool { return next == nil })
+}
+
+// sendArchivedPayments sends those of payments that admitted started and whose entries are archived, without an order, and replaces them with nil.
+func (p *payer) sendArchivedPayments(admitted *admission, payments []*payment) {
+	archived := make([]*payment, len(payments))
+	_ = p.finder.ForEachTransaction(p.lifetime, len(payments), func(ctx context.Context, index int) error {
+		if next := payments[index]; next != nil && next.admission == admitted && p.finder.IsArchived(ctx, next.transfer.ID) {
+			archived[index], payments[index] = next, nil
+		}
+		return ctx.Err()
+	})
+	go p.sendPayments(slices.DeleteFunc(archived, func(next *payment) bool { return next == nil }), p.ledger.SendAll)
 }
 
 // isSkipped reports whether an element of admission.payments is pending for a cause of its own, and has no attempt to wait for.

@@ -3,6 +3,7 @@ package lookup
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -52,7 +53,7 @@ type Finder struct {
 	lifetime context.Context
 	// Lookups has the permits of payments, of returns, and of any other read whose context has no pool.
 	Lookups *permits.Pool
-	// bulkLookups is separate because a validator does not report that a bulk lookup needs its archive, so one may hold its permit until its timeout.
+	// bulkLookups is separate because a validator of release 0.5 does not report that a bulk lookup needs its archive, so one may hold its permit until its timeout.
 	bulkLookups *permits.Pool
 	// lastReadTime is that of the latest lookup that a validator answered.
 	lastReadTime atomic.Pointer[time.Time]
@@ -107,6 +108,13 @@ func (f *Finder) fetchTransfer(ctx context.Context, key protocol.TransferKey) (*
 		return &response.Transfers[index], nil
 	}
 	return nil, problems.New(client.CodeNotFound, "firm %d has no transfer %s to this firm", key.Firm, key.ID)
+}
+
+// IsArchived reports whether the firm's id has a position whose entry is in the validator's archive. It does not read that.
+func (f *Finder) IsArchived(ctx context.Context, id protocol.TransferID) bool {
+	ctx = permits.WithArchiveGuard(ctx, func(context.Context, func(context.Context) error) error { return permits.ErrArchiveOutage })
+	_, err := f.LookUpTransfer(ctx, protocol.TransferKey{Firm: f.Firm, ID: id})
+	return errors.Is(err, permits.ErrArchiveOutage)
 }
 
 // LookUpOwnTransfers is client.Client.LookUpTransfers for this firm, with a permit of the bulk lookups.

@@ -41,6 +41,8 @@ const (
 	ReferenceCopies  = 5
 	// OwnTransactionBytes is the goroutine, proof and submission of a payment that shares no transaction.
 	OwnTransactionBytes = 24 << 10
+	// ChainedTransactionBytes is a further transaction of a chain, with its copy as a successor.
+	ChainedTransactionBytes = 3 << 10
 	// OutcomeBytes is what a waiting request keeps for each payment of its response.
 	OutcomeBytes = 1024
 	// HeaderFieldBytes is a header field without its name and value.
