@@ -1,5 +1,7 @@
 # A validator uses only a confirmed clock
 
+Replaced by agreed-clock.md.
+
 **Problem.** A process has no earlier reading that could show a wrong clock at its start. Five rules guessed from peers instead: a start check of 8 s, placeholder blocks,
 elapsed-time reports, an allowance at restarts and proposals dated by slower peers. Three faults remained, and in one no rule could help: with 60% of stake at time `t` and a needed
 20% at `t` minus 10 minutes, all just started, each validator has the same inputs whichever side is right.

@@ -34,6 +34,11 @@ func (p *process) corruptBlock(block *builtBlock, parent *protocol.Header) {
 
 // sendWithBehavior transmits what the process's behavior makes of message. A nil targets is a broadcast.
 func (p *process) sendWithBehavior(message consensus.Message, targets []protocol.ValidatorID) {
+	if reply, isStatus := message.(*consensus.StatusReply); isStatus && p.FalseClocks[p.id] != 0 {
+		falsified, falseTime := *reply, startTime+protocol.Time((p.now+p.FalseClocks[p.id]).Milliseconds())
+		falsified.Time, falsified.WallTime, falsified.IsTimeSet = falseTime, falseTime, true
+		message = &falsified
+	}
 	kind := message.Kind()
 	isProposal := kind == consensus.KindPriority || kind == consensus.KindProposal
 	switch p.behavior {

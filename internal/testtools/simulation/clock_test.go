@@ -51,7 +51,7 @@ func TestRestartWithClocksAheadDoesNotMoveLedgerTime(t *testing.T) {
 	scenario.Faults = append(scenario.Faults, Fault{Kind: Crash, At: steadyTime, Duration: time.Second, Targets: scenario.Faults[0].Targets})
 	result := runScenario(t, scenario)
 	expectTrueTime(t, result.Blocks)
-	expectAtMost(t, "resume time", getResumeTime(result, steadyTime+time.Second), 6*time.Second)
+	expectAtMost(t, "time from the correction to a block", getResumeTime(result, scenario.HealAt), 6*time.Second)
 }
 
 // The clocks are wrong from the first start, so no validator sees a jump.

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// disputeDuration is the time for which a tenth of stake can delay a restart of all validators after a long halt.
+const disputeDuration = time.Minute
+
 // All validators restart after a halt of an hour, and the clock of one in 10 is still at the start of the halt.
 func TestTenthOfStakeCannotHoldLedgerTimeBack(t *testing.T) {
 	t.Parallel()
@@ -18,7 +21,8 @@ func TestTenthOfStakeCannotHoldLedgerTimeBack(t *testing.T) {
 	}
 	blocks := listBlocksAfter(runScenario(t, scenario), restartTime)
 	expectTrueTime(t, blocks)
-	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-restartTime, maxResumeTime)
+	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-restartTime, disputeDuration+maxResumeTime)
+	requireBatches(t, blocks)
 }
 
 // 80% of stake restarts with clocks that are an hour ahead, and the only correct clock starts 20 s later.
@@ -50,7 +54,7 @@ func TestDeclaredClocksOfAQuorumKeepLedgerTime(t *testing.T) {
 			}
 			result := runScenario(t, scenario)
 			expectTrueTime(t, result.Blocks)
-			expectAtMost(t, "resume time", getResumeTime(result, restartTime), maxResumeTime)
+			expectAtMost(t, "time from the correction to a block", getResumeTime(result, restartTime+30*time.Second), maxResumeTime)
 		}
 	}
 }

@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -55,45 +53,43 @@ func TestNeededValidatorMayStartWithASlowClockAfterALongHalt(t *testing.T) {
 	}
 }
 
-// The needed validator's host confirms its slow clock, so it refuses every block with the true time.
+// The needed validator's host reports its slow clock as synchronized.
 func TestNeededValidatorMayStartWithAWrongTimeServerAfterALongHalt(t *testing.T) {
 	t.Parallel()
 	skew := skewClocksDuringHalt(-10*time.Minute, 3)
 	skew.HasWrongTimeServer = true
 	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(2*time.Minute, skew), 0)
-	var violation error
-	if !slices.ContainsFunc(blocks, func(block BlockReport) bool { return getTimeError(block).Abs() < time.Second }) {
-		violation = fmt.Errorf("none of %d blocks has the true time", len(blocks))
-	}
-	require.ExpectFailure(t, "consensus-wrong-time-server-after-halt-stops-payments", violation)
+	expectTrueTime(t, blocks)
+	requireBatches(t, blocks)
+	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-longHaltEnd, maxResumeTime)
 }
 
 func restartAtEndOfHalt() Fault {
 	return Fault{Kind: Crash, At: steadyTime, Duration: longHaltDuration, Targets: []protocol.ValidatorID{0, 1, 2}}
 }
 
-// The peers of the needed validator are 10 minutes ahead: from a start, or from a jump that they follow after 5 minutes.
+// The wall clocks of the needed validator's peers have jumped 10 minutes ahead during the halt.
 func TestClocksOfUnderTwoThirdsThatAreAheadAfterALongHaltKeepLedgerTime(t *testing.T) {
 	t.Parallel()
-	skew := skewClocksDuringHalt(10*time.Minute, 0, 1, 2)
-	for _, faults := range [][]Fault{{skew}, {skew, restartAtEndOfHalt()}} {
-		blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(7*time.Minute, faults...), 0)
-		if len(blocks) == 0 {
-			t.Fatal("no block followed the halt")
-		}
-		for _, block := range blocks {
-			expectAtMost(t, "lead of ledger time", getTimeError(block), time.Minute)
-		}
-	}
+	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(7*time.Minute, skewClocksDuringHalt(10*time.Minute, 0, 1, 2)), 0)
+	expectTrueTime(t, blocks)
+	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-longHaltEnd, maxResumeTime)
 }
 
-func TestLedgerTimeAdvancesWithASlowClockAfterAHaltWithoutValidators(t *testing.T) {
+// All have just started, and 60% of stake is 10 minutes ahead of a needed 20%. No validator's inputs show which side is right.
+func TestLedgerWaitsUntilDisagreeingClocksAreCorrected(t *testing.T) {
 	t.Parallel()
-	blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(7*time.Minute, skewClocksDuringHalt(-10*time.Minute, 3), restartAtEndOfHalt()), 0)
-	expectTrueTime(t, blocks)
-	requireBatches(t, blocks)
-	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-longHaltEnd, maxResumeTime)
-	expectAtMost(t, "longest gap", getMaxGap(blocks), maxResumeTime)
+	const errorDuration = 7 * time.Minute
+	for _, skew := range []Fault{skewClocksDuringHalt(10*time.Minute, 0, 1, 2), skewClocksDuringHalt(-10*time.Minute, 3)} {
+		for _, skew.HasWrongTimeServer = range []bool{false, true} {
+			skew.Duration = longHaltEnd + errorDuration - skew.At
+			blocks := listBlocksAfterLongHalt(t, newLongHaltScenario(errorDuration+time.Minute, skew, restartAtEndOfHalt()), 0)
+			expectTrueTime(t, blocks)
+			requireBatches(t, blocks)
+			expectAtMost(t, "time from the correction to a block", blocks[0].BuiltAt-longHaltEnd-errorDuration, maxResumeTime)
+			expectAtMost(t, "longest gap", getMaxGap(blocks), maxResumeTime)
+		}
+	}
 }
 
 func TestRestartsAtTheStartOfALongHaltKeepItsLength(t *testing.T) {

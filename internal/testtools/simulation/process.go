@@ -100,7 +100,6 @@ func (p *process) start() {
 		Head:            p.getBlock(p.disk.height),
 		Record:          p.disk.record,
 		Seed:            p.disk.seed,
-		IsClockDeclared: p.DeclaresClocks,
 		BeganEmpty:      p.disk.beganEmpty,
 		GetVersion:      p.getVersionOfEpoch,
 		GetCryptography: p.getCryptography,

@@ -46,6 +46,8 @@ type Scenario struct {
 	RecoverAt           time.Duration
 	// DeclaresClocks makes every validator count its clock as synchronized by its configuration, also a wrong one.
 	DeclaresClocks bool
+	// FalseClocks has the validators that report a set time and a wall clock which are wrong by an offset.
+	FalseClocks map[protocol.ValidatorID]time.Duration
 	// StartSpread is the time over which the validators first start.
 	StartSpread time.Duration
 	Faults      []Fault

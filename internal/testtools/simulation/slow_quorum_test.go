@@ -60,6 +60,30 @@ func TestLedgerAdvancesWithSlowQuorum(t *testing.T) {
 	}
 }
 
+// Faulty stake completes the ticks, so only an extension waits for the slow validator.
+func TestLedgerAdvancesWithVotesSlowerThanAMinute(t *testing.T) {
+	t.Parallel()
+	for _, slowness := range []Slowness{{Sync: 90 * time.Second}, {Delay: 40 * time.Second}} {
+		scenario := newSlowQuorumScenario(1, 4, 1, Stall, slowness)
+		scenario.HealthyRounds, scenario.HealthyTimeout = 5, 4*time.Hour
+		blocks := runScenario(t, scenario).Blocks
+		requireBatches(t, blocks[len(blocks)-2:])
+	}
+}
+
+// A block that is built on its parent's lock would be too old after the slow validator's next two writes.
+func TestVerySlowDiskRarelyFailsAPeriod(t *testing.T) {
+	t.Parallel()
+	var extraPeriodCount, blockCount int
+	for seed := uint64(1); seed <= 5; seed++ {
+		blocks := listBlocksAfter(runScenario(t, newSlowQuorumScenario(seed, 4, 1, Silent, Slowness{Sync: 35 * time.Second})), steadyTime)
+		extraPeriodCount, blockCount = extraPeriodCount+countExtraPeriods(blocks), blockCount+len(blocks)
+	}
+	if 4*extraPeriodCount > blockCount {
+		t.Errorf("%d of %d rounds needed a second period, expected at most 25%%", extraPeriodCount, blockCount)
+	}
+}
+
 // Many of these rounds split the committee, and the slow validator measures shorter waits than the others.
 func TestExtensionsStayShortOnALinkWithJitter(t *testing.T) {
 	t.Parallel()

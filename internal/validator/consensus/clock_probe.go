@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"time"
@@ -10,9 +9,11 @@ import (
 )
 
 const (
-	// unconfirmedProbeInterval also bounds the time until a synchronization of the host is noticed.
-	unconfirmedProbeInterval = 500 * time.Millisecond
-	leadProbeInterval        = 10 * time.Second
+	// unsetProbeInterval also bounds the time until a synchronization of the host is noticed.
+	unsetProbeInterval = 500 * time.Millisecond
+	setProbeInterval   = 10 * time.Second
+	// comparisonDelay, for each maxProbedPeers reports, lets one comparison cover many replies in a large network.
+	comparisonDelay = 10 * time.Millisecond
 	// maxProbedPeers bounds the requests of one probe. Successive probes rotate through a larger network.
 	maxProbedPeers = 128
 )
@@ -22,35 +23,45 @@ type clockProber struct {
 	key uint64
 	// nextIndex is the index in the snapshot at which the next probe begins.
 	nextIndex int
-	probeAt   time.Duration
+	probedAt  time.Duration
+	// hasPeerRestarted covers the time since probedAt.
+	hasPeerRestarted bool
+	// compareAt is Never unless a reply has arrived since the last comparison.
+	compareAt time.Duration
 }
 
 // newClockProber begins at a random peer, so that none gets every validator's first probe.
 func newClockProber(random *rand.Rand) clockProber {
-	return clockProber{key: random.Uint64() | 1, nextIndex: random.IntN(1 << 16)}
+	return clockProber{key: random.Uint64() | 1, nextIndex: random.IntN(1 << 16), probedAt: -setProbeInterval, compareAt: Never}
 }
 
-// pollProbe returns the probe that is due, or nil, and the time of the next one.
-func (c *clock) pollProbe(epoch *epochState, hasRestarted bool) (probe *Send, nextAt time.Duration) {
-	prober := &c.prober
+// advanceClock compares the clock with those of peers, and asks for them while they could change it.
+func (c *Core) advanceClock() {
+	clock, prober, epoch := &c.clock, &c.clock.prober, c.current.epoch
+	if c.restart.isComplete && clock.restartedAt == Never {
+		clock.restartedAt, prober.compareAt = c.now, c.now
+	}
+	if c.pollTimer(prober.compareAt) {
+		prober.compareAt = Never
+		clock.comparePeerClocks(epoch)
+	}
+	// Each new period sends a probe, but restarted peers whose clocks are not set keep the current one from ending.
+	mayWaitForClocks, interval := prober.hasPeerRestarted && c.current.period.hasExpired, setProbeInterval
 	switch {
-	case !c.needsProbes():
-		clear(c.probedOrigins)
-		return nil, Never
-	case !c.isConfirmed() && !hasRestarted:
-		return nil, Never // The replies of the restart procedure have the peers' times.
-	case c.monotonic < prober.probeAt:
-		return nil, prober.probeAt
-	case c.isConfirmed():
-		prober.probeAt = c.monotonic + leadProbeInterval
-	default:
-		prober.probeAt, c.checkEnd = c.monotonic+unconfirmedProbeInterval, cmp.Or(c.checkEnd, c.monotonic+startCheckDuration)
-		c.comparePeerClocks(epoch)
+	case !clock.needsProbes() && !mayWaitForClocks:
+		clear(clock.probedOrigins)
+		return
+	case !clock.isSet && !c.restart.isComplete:
+		return // The replies of the restart procedure have the peers' times.
+	case !clock.isSet:
+		interval = unsetProbeInterval
 	}
-	if !c.needsProbes() {
-		return nil, Never
+	if c.pollTimer(prober.probedAt + interval) {
+		c.scheduleTick(c.now + interval)
+		prober.probedAt, prober.hasPeerRestarted = c.now, false
+		clock.comparePeerClocks(epoch)
+		c.sendProbe(prober.buildProbe(epoch, c.now))
 	}
-	return prober.buildProbe(epoch, c.monotonic), prober.probeAt
 }
 
 func (p *clockProber) buildProbe(epoch *epochState, now time.Duration) *Send {
@@ -69,7 +80,8 @@ func (p *clockProber) buildProbe(epoch *epochState, now time.Duration) *Send {
 
 // addReply takes the time in the status reply m of peer.
 func (c *clock) addReply(peer protocol.ValidatorID, m *StatusReply) {
-	c.addPeerTime(peer, m.Time)
+	c.addPeerReport(peer, m)
+	c.prober.compareAt = min(c.prober.compareAt, c.monotonic+time.Duration(len(c.peers)/maxProbedPeers)*comparisonDelay)
 	if m.Time != 0 && binary.BigEndian.Uint64(m.Nonce[:]) == c.prober.key {
 		c.probedOrigins[peer] = computeOrigin(m.Time, time.Duration(binary.BigEndian.Uint64(m.Nonce[8:])))
 	}

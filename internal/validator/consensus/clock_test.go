@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
 	"time"
@@ -39,17 +40,53 @@ func TestOldBlockIsPreparedIfItIsLocked(t *testing.T) {
 	f.expectPrepareVote(proposal, "for the locked block")
 }
 
-func TestOldBlockIsPreparedOnlyIfAThirdOfStakeHasSuchClocks(t *testing.T) {
-	for peerCount, isPrepared := range map[int]bool{2: false, 3: true} {
-		f := newHaltedFixture(t)
-		for peer := 1; peer <= peerCount; peer++ {
-			f.receive(peer, &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: f.readClocks().Wall - haltMillis})
+// buildSetReply returns the reply of a peer whose set time and wall clock are lead ahead of the local wall clock.
+func (f *fixture) buildSetReply(lead protocol.Time) *consensus.StatusReply {
+	peerTime := f.readClocks().Wall + lead
+	return &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: peerTime, WallTime: peerTime, IsTimeSet: true}
+}
+
+// answerProbe gives the last status request the replies of the first peerCount peers, as buildSetReply does.
+func (f *fixture) answerProbe(peerCount int, lead protocol.Time) {
+	f.t.Helper()
+	requests := listSent[*consensus.StatusRequest](f)
+	if len(requests) == 0 {
+		f.t.Fatal("no probe was sent")
+	}
+	for peer := 1; peer <= peerCount; peer++ {
+		reply := f.buildSetReply(lead)
+		reply.Nonce = requests[len(requests)-1].Nonce
+		f.receive(peer, reply)
+	}
+}
+
+func TestOnlyAQuorumOfPeersChangesASetClock(t *testing.T) {
+	for _, lead := range []protocol.Time{-3_600_000, 3_600_000} {
+		for peerCount, isPrepared := range map[int]bool{3: false, 6: false, 7: true} {
+			f := newHaltedFixture(t)
+			f.wait(10 * time.Second) // The interval of probes has passed.
+			for range 5 {
+				f.certifyProposal(f.buildProposal(f.readClocks().Wall + lead))
+			}
+			f.answerProbe(peerCount, lead)
+			f.takeActions()
+			f.selectProposal(f.buildProposal(f.readClocks().Wall+lead), 0)
+			expectSent[*consensus.PrepareVote](f, isPrepared, "for a block with the time of those peers")
 		}
-		f.applyBlock()
-		proposal := f.buildProposal(initialWall - haltMillis + 1)
-		f.addBatch(proposal)
-		f.selectProposal(proposal, 0)
-		expectSent[*consensus.PrepareVote](f, isPrepared, "for a block with the time of those peers")
+	}
+}
+
+func TestLateRepliesDoNotSetAClockBack(t *testing.T) {
+	const delay = 90 * time.Second
+	f := newHaltedFixture(t)
+	f.wait(10 * time.Second) // The interval of probes has passed.
+	for range 5 {
+		f.certifyProposal(f.buildProposal(f.readClocks().Wall - protocol.Time(delay.Milliseconds())))
+	}
+	f.now += delay
+	f.answerProbe(8, -protocol.Time(delay.Milliseconds()))
+	if lag := initialWall - f.core.GetStatus().ClockOrigin; lag > 2000 {
+		t.Errorf("ClockOrigin is %d ms behind, expected at most 2000", lag)
 	}
 }
 
@@ -67,16 +104,6 @@ func (f *fixture) certifyProposal(proposal *consensus.Proposal) {
 	f.wait(100 * time.Millisecond)
 }
 
-func TestValidatorWhoseClockIsAheadOfTheLedgerKeepsVoting(t *testing.T) {
-	f := newHaltedFixture(t)
-	for range 5 {
-		f.certifyProposal(f.buildProposal(f.readClocks().Wall - 3_600_000))
-	}
-	f.takeActions()
-	f.selectProposal(f.buildProposal(f.readClocks().Wall-3_600_000), 0)
-	expectSent[*consensus.PrepareVote](f, true, "for a block with the time of the certified ones")
-}
-
 func TestProposalsThatAreNotCertifiedDoNotMoveTheClockOffset(t *testing.T) {
 	f := newVotingFixture(t, 9)
 	for range 10 {
@@ -92,8 +119,8 @@ func TestProposalsThatAreNotCertifiedDoNotMoveTheClockOffset(t *testing.T) {
 	}
 }
 
-// newUnconfirmedFixture has restarted on a host without synchronization, and no peer has reported a time.
-func newUnconfirmedFixture(t *testing.T) *fixture {
+// newUnsetFixture has restarted on a host without synchronization, and no peer has reported a time.
+func newUnsetFixture(t *testing.T) *fixture {
 	f := newFixture(t, 9)
 	f.isUnsynchronized = true
 	f.config.Head.Header.Timestamp = initialWall - haltMillis
@@ -107,28 +134,41 @@ func newUnconfirmedFixture(t *testing.T) *fixture {
 	return f
 }
 
-func TestUnconfirmedClockDatesNoBlockAndIsNotReported(t *testing.T) {
-	f := newUnconfirmedFixture(t)
+func (f *fixture) isClockSet() bool {
+	f.takeActions()
+	f.receive(8, &consensus.StatusRequest{IsReaction: true})
+	return listSent[*consensus.StatusReply](f)[0].IsTimeSet
+}
+
+func (f *fixture) expectConflict(text string) {
+	f.t.Helper()
+	if conflict := f.core.GetStatus().ClockConflict; !strings.Contains(conflict, text) {
+		f.t.Errorf("ClockConflict is %q, expected it to contain %q", conflict, text)
+	}
+}
+
+func TestUnsetClockDatesNoBlockAndIsNotReported(t *testing.T) {
+	f := newUnsetFixture(t)
 	f.hasNoSeats = false
 	f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
 	f.receive(1, &consensus.StatusRequest{IsReaction: true})
-	f.wait(time.Second)
-	expectSent[*consensus.PrepareVote](f, false, "with an unconfirmed clock")
+	f.replyFrom(1, 9, consensus.StatusReply{})
+	f.wait(10 * time.Second)
+	expectSent[*consensus.PrepareVote](f, false, "with an unset clock")
+	expectSent[*consensus.TimeoutVote](f, false, "with an unset clock")
 	if f.hasBuildAction() {
-		t.Error("a block is built with an unconfirmed clock")
+		t.Error("a block is built with an unset clock")
 	}
-	if reply := listSent[*consensus.StatusReply](f)[0]; reply.Time != 0 {
-		t.Errorf("StatusReply.Time is %d, expected 0", reply.Time)
+	if reply := listSent[*consensus.StatusReply](f)[0]; reply.Time != 0 || reply.IsTimeSet || reply.WallTime == 0 {
+		t.Errorf("the reply is %+v, expected only WallTime", reply)
 	}
-	if conflict := f.core.GetStatus().ClockConflict; !strings.Contains(conflict, "trust_clock") {
-		t.Errorf("ClockConflict is %q, expected it to name trust_clock", conflict)
-	}
+	f.expectConflict("trust_clock")
 	f.isUnsynchronized, f.hasNoSeats = false, true
 	f.wait(500 * time.Millisecond)
 	expectSent[*consensus.PrepareVote](f, true, "after the synchronization")
 }
 
-func TestUnconfirmedClockTakesTheTimeOnWhichAThirdOfStakeAgrees(t *testing.T) {
+func TestUnsetClockTakesTheTimeOnWhichAThirdOfStakeAgrees(t *testing.T) {
 	const lead protocol.Time = 600_000
 	for _, test := range []struct {
 		name       string
@@ -137,15 +177,15 @@ func TestUnconfirmedClockTakesTheTimeOnWhichAThirdOfStakeAgrees(t *testing.T) {
 		isPrepared bool
 	}{
 		{"two peers", []protocol.Time{lead, lead}, lead, false},
-		{"one peer and the local clock", []protocol.Time{0}, 0, true},
+		{"two peers and the local clock", []protocol.Time{0, 0}, 0, false},
 		{"three peers", []protocol.Time{lead, lead, lead}, lead, true},
 		{"the local time", []protocol.Time{lead, lead, lead}, 0, false},
 		{"two earlier clocks", []protocol.Time{0, -lead, -lead}, -lead, false},
 		{"two later clocks", []protocol.Time{0, 0, 0, lead, lead}, lead, false},
 	} {
-		f := newUnconfirmedFixture(t)
+		f := newUnsetFixture(t)
 		for index, peerLead := range test.peerLeads {
-			f.receive(1+index, &consensus.StatusReply{RoundPeriod: f.getRoundPeriod(), Time: f.readClocks().Wall + peerLead})
+			f.receive(1+index, f.buildSetReply(peerLead))
 		}
 		f.wait(500 * time.Millisecond)
 		f.selectProposal(f.buildProposal(f.readClocks().Wall+test.blockLead), 0)
@@ -153,11 +193,97 @@ func TestUnconfirmedClockTakesTheTimeOnWhichAThirdOfStakeAgrees(t *testing.T) {
 	}
 }
 
+// Releases 0.4 and 0.5 report a wall clock as their time, although no peer has agreed with it.
+func TestTimeOfEarlierReleasesIsCopiedOnlyFromAQuorum(t *testing.T) {
+	for peerCount, isSet := range map[int]bool{3: false, 6: false, 7: true} {
+		f := newUnsetFixture(t)
+		f.wait(time.Second)
+		nonce := listSent[*consensus.StatusRequest](f)[0].Nonce
+		for peer := 1; peer <= peerCount; peer++ {
+			f.receive(peer, &consensus.StatusReply{Nonce: nonce, Time: f.readClocks().Wall + 3_600_000})
+		}
+		if f.isClockSet() != isSet {
+			t.Errorf("the clock is set: %t with %d peers, expected %t", !isSet, peerCount, isSet)
+		}
+	}
+}
+
+// Those releases decode one optional word after the lock, and 0.4 takes a positive one for a time that no wall clock can raise.
+func TestWallTimeIsANegativeElapsedTimeToEarlierReleases(t *testing.T) {
+	plain := consensus.EncodeMessage(&consensus.StatusReply{Time: initialWall})
+	for _, isSet := range []bool{false, true} {
+		encoded := consensus.EncodeMessage(&consensus.StatusReply{Time: initialWall, WallTime: initialWall, IsTimeSet: isSet})
+		trailer, hasPrefix := strings.CutPrefix(string(encoded), string(plain))
+		if !hasPrefix || len(trailer) != 8 || int64(binary.BigEndian.Uint64([]byte(trailer))) >= 0 {
+			t.Errorf("the reply is %x, expected %x and a negative word", encoded, plain)
+		}
+	}
+}
+
+func TestWaitForTheWallClockGrowsWithItsDoubts(t *testing.T) {
+	const hour protocol.Time = 3_600_000
+	for name, test := range map[string]struct {
+		halt             protocol.Time
+		isUnsynchronized bool
+		// The first agreeingCount peers have the local time, and the next otherCount are otherLead ahead. The rest report none.
+		agreeingCount, otherCount int
+		otherLead                 protocol.Time
+		wait                      time.Duration
+	}{
+		"short halt":                          {0, true, 6, 0, 0, 0},
+		"short halt, dispute":                 {0, false, 6, 2, hour, 0},
+		"short halt, dispute, unsynchronized": {0, true, 6, 2, hour, time.Minute},
+		"long halt":                           {haltMillis, false, 8, 0, 0, 0},
+		"long halt, silent ninth":             {haltMillis, false, 7, 0, 0, 5 * time.Second},
+		"long halt, unsynchronized":           {haltMillis, true, 8, 0, 0, time.Minute},
+		"long halt, dispute":                  {haltMillis, false, 7, 1, -hour, time.Minute},
+		"long halt, dispute, unsynchronized":  {haltMillis, true, 7, 1, -hour, 5 * time.Minute},
+		"long halt, clocks before the head":   {haltMillis, false, 3, 5, -haltMillis - hour, 0},
+		"long halt, clocks near the head":     {haltMillis, false, 3, 5, -haltMillis - 50_000, consensus.Never},
+		"two thirds against an earlier rest":  {haltMillis, false, 5, 3, -hour, consensus.Never},
+		"two thirds against a later rest":     {0, false, 5, 3, hour, consensus.Never},
+	} {
+		f := newFixture(t, 9)
+		f.isUnsynchronized, f.config.Head.Header.Timestamp = test.isUnsynchronized, initialWall-1-test.halt
+		f.start()
+		sendReplies := func() {
+			for peer := 8; peer > 0; peer-- {
+				reply := &consensus.StatusReply{Nonce: testNonce}
+				if peer <= test.agreeingCount {
+					reply.WallTime = f.readClocks().Wall
+				} else if peer <= test.agreeingCount+test.otherCount {
+					reply.WallTime = f.readClocks().Wall + test.otherLead
+				}
+				f.receive(peer, reply)
+			}
+		}
+		wait := consensus.Never
+		for elapsed := time.Duration(0); elapsed < 6*time.Minute && wait == consensus.Never; elapsed += time.Second {
+			if sendReplies(); f.isClockSet() {
+				wait = elapsed
+			}
+			f.wait(time.Second)
+		}
+		if wait != test.wait {
+			t.Errorf("%s: the clock is set after %v, expected %v", name, wait, test.wait)
+		}
+	}
+}
+
+func TestConflictNamesTheClocksThatDiffer(t *testing.T) {
+	f := newUnsetFixture(t)
+	for peer, lead := range map[int]protocol.Time{1: 0, 2: 50_000, 3: -600_000, 4: 3_600_000} {
+		f.receive(peer, &consensus.StatusReply{WallTime: f.readClocks().Wall + lead})
+	}
+	f.expectConflict("until the clocks of more than two thirds of stake agree")
+	f.expectConflict("22.2% of stake differ from this validator's: validator 3 by -600 s, validator 4 by +3600 s.")
+}
+
 func TestDeclaredClockFarAheadOfTheHeadWaitsForAnEarlierTime(t *testing.T) {
 	const lag protocol.Time = 3_600_000
 	for _, hasDisagreement := range []bool{false, true} {
 		f := newFixture(t, 9)
-		f.config.Head.Header.Timestamp, f.config.IsClockDeclared = initialWall-haltMillis, true
+		f.config.Head.Header.Timestamp = initialWall - haltMillis
 		f.start()
 		f.replyFrom(1, 8, consensus.StatusReply{})
 		f.applyBlock()

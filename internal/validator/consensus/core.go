@@ -38,8 +38,6 @@ type Config struct {
 	// procedure finds a certified block, the data directory counts as empty, unless ClaimTime precedes block 1.
 	AwaitsLaunch bool
 	ClaimTime    protocol.Time
-	// IsClockDeclared means that Instant.IsSynchronized comes from the configuration, and not from a time service.
-	IsClockDeclared bool
 	// Nonce must be unpredictable and new at every start.
 	Nonce Nonce
 	// GetCryptography is called once for each epoch, from that of the head to the one after that of the
@@ -109,7 +107,7 @@ func New(config Config, now Instant) (*Core, error) {
 		failures:        make(map[protocol.ValidatorID]int),
 		now:             now.Monotonic,
 	}
-	c.clock = newClock(now, config.IsClockDeclared, c.random)
+	c.clock = newClock(now, c.random)
 	c.setHead(config.Head)
 	c.seed.restoreSeed(config.Seed)
 	c.deadline = now.Monotonic
@@ -216,7 +214,7 @@ func (c *Core) handleMessage(e MessageReceived) {
 func (c *Core) advance() {
 	c.deadline = Never
 	c.advanceRestart()
-	c.advanceClockProbe()
+	c.advanceClock()
 	c.advanceSeed()
 	c.advanceSelection(c.current)
 	c.advanceStakeVotes()
@@ -229,14 +227,8 @@ func (c *Core) advance() {
 	c.saveRecord()
 }
 
-func (c *Core) advanceClockProbe() {
-	probe, nextAt := c.clock.pollProbe(c.current.epoch, c.restart.isComplete)
-	c.scheduleTick(nextAt)
-	c.sendProbe(probe)
-}
-
 func (c *Core) sendProbe(probe *Send) {
-	if probe != nil && len(probe.To) > 0 {
+	if len(probe.To) > 0 {
 		c.emit(*probe)
 	}
 }

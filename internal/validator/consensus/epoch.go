@@ -54,6 +54,13 @@ func (e *epochState) getStake(id protocol.ValidatorID) uint64 {
 	return 0
 }
 
+func (e *epochState) getOwnStake() uint64 {
+	if e.self == nil {
+		return 0
+	}
+	return e.self.Stake
+}
+
 func (e *epochState) sumStake(signers protocol.Bitmap) (stake uint64) {
 	for id := range signers.All() {
 		stake += e.getStake(id)
@@ -73,14 +80,9 @@ func (e *epochState) includesTenthOfStake(stake uint64) bool { return 10*stake >
 // findHonestValue returns the highest value that validators with at least 1/3 of stake reach, or 0. Faulty
 // stake cannot raise it above the value of every honest validator.
 func findHonestValue(epoch *epochState, values map[protocol.ValidatorID]protocol.Time) protocol.Time {
-	return findValueOfStake(epoch, values, epoch.includesHonestStake)
-}
-
-// findValueOfStake returns the highest value that validators whose stake satisfies isEnough reach, or 0.
-func findValueOfStake(epoch *epochState, values map[protocol.ValidatorID]protocol.Time, isEnough func(stake uint64) bool) protocol.Time {
 	var stake uint64
 	for _, id := range slices.SortedFunc(maps.Keys(values), func(a, b protocol.ValidatorID) int { return cmp.Compare(values[b], values[a]) }) {
-		if stake += epoch.getStake(id); isEnough(stake) {
+		if stake += epoch.getStake(id); epoch.includesHonestStake(stake) {
 			return values[id]
 		}
 	}

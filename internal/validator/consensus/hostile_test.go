@@ -198,6 +198,7 @@ func FuzzMessage(f *testing.F) {
 		&consensus.Request{RoundPeriod: roundPeriod, Block: hash, NeedsBody: true}, &consensus.StatusRequest{},
 		&consensus.StatusReply{Timeout: timeout, Lock: lock}, &consensus.Evidence{First: prepare, Second: source.buildPrepareVote(1, protocol.Hash{})},
 		&consensus.SeedShares{Signatures: make([]protocol.BLSSignature, 2)}, &consensus.Seed{}, &consensus.StatusReply{ElapsedTime: 1},
+		&consensus.StatusReply{WallTime: 1}, &consensus.StatusReply{Time: 2, WallTime: 1, IsTimeSet: true},
 		source.buildTickQuorum(roundPeriod, 1, 4), source.buildTickVote(1, 1), &consensus.TickVote{RoundPeriod: roundPeriod, Validator: 1, Previous: source.buildTickQuorum(roundPeriod, 1, 4)},
 	} {
 		f.Add(consensus.EncodeMessage(message))

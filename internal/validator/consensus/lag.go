@@ -168,7 +168,8 @@ func (c *Core) helpPeer(peer protocol.ValidatorID, roundPeriod RoundPeriod, lock
 
 func (c *Core) sendStatus(peer protocol.ValidatorID, nonce Nonce) {
 	r, head := c.current, c.head
-	reply := &StatusReply{Nonce: nonce, RoundPeriod: r.period.RoundPeriod, IsRecovering: !c.MayShowHead(), Time: c.clock.getReportedTime(), Timeout: r.period.justification, Lock: r.lock}
+	reply := &StatusReply{Nonce: nonce, RoundPeriod: r.period.RoundPeriod, IsRecovering: !c.MayShowHead(), Timeout: r.period.justification, Lock: r.lock}
+	c.clock.writeReport(reply)
 	if head.Header.Height > 0 {
 		roundPeriod := RoundPeriod{head.Header.Height, head.Certificate.CommitPeriod}
 		reply.Commit = &CommitQuorum{BlockQuorum{roundPeriod, r.parentHash, head.Certificate.Commit}}

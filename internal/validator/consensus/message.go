@@ -157,12 +157,15 @@ type StatusReply struct {
 	RoundPeriod
 	// IsRecovering reports that the sender's own disk may still be old.
 	IsRecovering bool
-	// Time is the sender's time, or 0 if nothing has confirmed its clock.
+	// Time is the sender's time, or 0 if that is neither set nor synchronized.
 	Time    protocol.Time
 	Commit  *CommitQuorum
 	Timeout *TimeoutQuorum
 	Lock    *PrepareQuorum
-	// ElapsedTime is ignored. Only the previous release sends it, and it is encoded only if it is not 0.
+	// WallTime is the sender's wall clock, and IsTimeSet means that peers have agreed with Time. Releases 0.4 and 0.5 send neither.
+	WallTime  protocol.Time
+	IsTimeSet bool
+	// ElapsedTime is ignored. Only release 0.4 sends it.
 	ElapsedTime protocol.Time
 }
 
@@ -178,10 +181,31 @@ func (m *StatusReply) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Commit, (*CommitQuorum).Code)
 	codec.Optional(c, &m.Timeout, (*TimeoutQuorum).Code)
 	codec.Optional(c, &m.Lock, (*PrepareQuorum).Code)
-	if m.ElapsedTime != 0 || c.IsDecoding() && c.Remaining() > 0 {
-		if codec.Uint64(c, &m.ElapsedTime); m.ElapsedTime == 0 {
-			c.Fail(errors.New("StatusReply.ElapsedTime is encoded as 0, expected its omission"))
+	m.codeTrailer(c)
+}
+
+// The trailer of a StatusReply is one optional word, which is all that releases 0.4 and 0.5 decode. With trailerHasWallTime it is
+// a negative ElapsedTime to them, which has no effect.
+const trailerHasWallTime, trailerIsTimeSet, trailerTimeMask uint64 = 1 << 63, 1 << 62, 1<<62 - 1
+
+func (m *StatusReply) codeTrailer(c *codec.Coder) {
+	trailer := uint64(m.ElapsedTime)
+	if m.WallTime > 0 {
+		if trailer = trailerHasWallTime | min(uint64(m.WallTime), trailerTimeMask); m.IsTimeSet {
+			trailer |= trailerIsTimeSet
 		}
+	}
+	if trailer == 0 && (!c.IsDecoding() || c.Remaining() == 0) {
+		return
+	}
+	switch codec.Uint64(c, &trailer); {
+	case !c.IsDecoding():
+	case trailer&trailerTimeMask == 0:
+		c.Fail(errors.New("the trailer of StatusReply has the time 0, expected its omission"))
+	case trailer&trailerHasWallTime == 0:
+		m.ElapsedTime = protocol.Time(trailer)
+	default:
+		m.WallTime, m.IsTimeSet = protocol.Time(trailer&trailerTimeMask), trailer&trailerIsTimeSet != 0
 	}
 }
 

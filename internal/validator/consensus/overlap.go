@@ -3,12 +3,17 @@ package consensus
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 // maxOverlappingRounds is the number of rounds that can run beyond the current one. The restart fence depends on it.
 const maxOverlappingRounds = 2
+
+// maxOverlapPeriodAge is the age of the current period up to which an overlapping round starts. The slow validator that a longer one
+// has waited for would reach that round only when its block is older than maxTimestampLag.
+const maxOverlapPeriodAge = 30 * time.Second
 
 // overlapState holds the rounds that run on a parent that is not applied yet. They stay in period 0, and have no commit
 // or timeout votes. docs/protocol.md has the rules and the safety argument.
@@ -112,6 +117,10 @@ func (c *Core) advanceOverlap() {
 			return
 		}
 		if depth == len(o.rounds) || o.rounds[depth].parentHash != parent.hash {
+			if c.now-c.current.period.start > maxOverlapPeriodAge {
+				o.rounds = o.rounds[:depth]
+				return
+			}
 			o.rounds = append(o.rounds[:depth], c.newRound(parent.body, parent.hash))
 			o.startedRounds[parent.hash] = previous.number + 1
 		}

@@ -22,7 +22,8 @@ const (
 )
 
 // Faulty stake can complete the ticks without a slow minority, so a period whose number is a power of two from firstLongPeriod
-// on, or a multiple of longPeriodSpacing, has an extension of longPeriodUnit times its number.
+// on has an extension of longPeriodUnit times its number. That has no limit, so some period is long enough for any quorum.
+// Other multiples of longPeriodSpacing have maxExtension.
 const (
 	firstLongPeriod, longPeriodSpacing = 4, 128
 	longPeriodUnit                     = 500 * time.Millisecond
@@ -69,10 +70,14 @@ type inheritedWaits struct{ tickWait, extension time.Duration }
 // that succeed are barely enough.
 func (w inheritedWaits) inheritWaits(p *period) (next inheritedWaits) {
 	if p.hasExpired {
-		next.tickWait = max(w.tickWait, min(2*computeTickWait(p.Period), maxExtension))
+		next.tickWait = w.tickWait
+		if p.Period > 0 {
+			// Period 0 had the inherited wait and failed. A locked block can pass period 1 with less.
+			next.tickWait = min(2*max(w.tickWait, computeTickWait(p.Period)), maxExtension)
+		}
 	}
 	if p.isExtended {
-		next.extension = max(w.extension, min(2*computeExtension(p.Period), maxExtension))
+		next.extension = max(w.extension, 2*computeExtension(p.Period))
 	}
 	return next
 }
@@ -133,6 +138,9 @@ func (c *Core) isTimeoutDue(p *period) bool {
 		return false
 	}
 	p.hasExpired = true
+	if !c.clock.isSet {
+		return false // The next period would fail too, and late periods have small blocks and extensions.
+	}
 	end := p.delayUntilTick(p.end, lastTick)
 	if !c.pollTimer(end) {
 		return false
@@ -151,8 +159,12 @@ func (c *Core) getExtension(p *period) time.Duration {
 }
 
 func computeExtension(period uint32) time.Duration {
-	if period >= firstLongPeriod && (bits.OnesCount32(period) == 1 || period%longPeriodSpacing == 0) {
-		return min(max(time.Duration(period)*longPeriodUnit, minExtension), maxExtension)
+	switch {
+	case period < firstLongPeriod:
+	case bits.OnesCount32(period) == 1:
+		return max(time.Duration(period)*longPeriodUnit, minExtension)
+	case period%longPeriodSpacing == 0:
+		return maxExtension
 	}
 	return 0
 }

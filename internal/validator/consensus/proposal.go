@@ -102,7 +102,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 			c.propose(r, block)
 		}
 	case p.Period == 0 && !own.isBuilding && own.rank >= runnerUpRank && !c.needsRunnersUp(r):
-	case !own.isBuilding && c.clock.isConfirmed():
+	case !own.isBuilding && c.clock.isSet:
 		own.isBuilding = true
 		c.timing.startExecution(execution{RoundPeriod: p.RoundPeriod}, c.now)
 		c.emit(BuildBlock{
@@ -110,7 +110,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 			Ancestors:      c.listAncestorManifests(r),
 			ParentHash:     r.parentHash,
 			Period:         p.Period,
-			Timestamp:      max(r.parent.Header.Timestamp+1, c.clock.getProposalTime()),
+			Timestamp:      max(r.parent.Header.Timestamp+1, c.clock.getTime()),
 			Proposer:       r.epoch.self.ID,
 			ProposerProof:  own.proof,
 			ProposerResult: own.seats.Result,

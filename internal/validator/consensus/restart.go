@@ -86,6 +86,7 @@ func (c *Core) mayVote(r *round) bool {
 func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) {
 	s := &c.restart
 	if !m.IsReaction {
+		c.clock.prober.hasPeerRestarted = true
 		c.suspension.addReturn(c.now, c.current.period.Period >= firstLongPeriod || c.inherited.extension > 0, c.current.epoch, from)
 	}
 	if !c.chargeResponse(from, statusResponseCost) {

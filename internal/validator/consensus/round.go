@@ -147,7 +147,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	previous, hash := c.current, head.Header.Hash(c.network)
 	c.head = head
 	c.timing.interval = c.parameters.GetRoundInterval(&head.Header)
-	c.clock.setHeadTimestamp(head.Header.Timestamp, !c.restart.isComplete || head.Header.Height < c.restart.fence.Round)
+	c.clock.setHeadTimestamp(head.Header.Timestamp)
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
 		if commitPeriod := head.Certificate.CommitPeriod; commitPeriod > previous.period.Period {
@@ -221,7 +221,6 @@ func (c *Core) startTimers(r *round) bool {
 		}
 		p.timers = c.timing.computeTimers(p.Period)
 		c.startPeriodTimer(p)
-		c.clock.comparePeerClocks(r.epoch)
 	}
 	return p.hasTimers
 }

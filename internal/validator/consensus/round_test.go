@@ -252,7 +252,9 @@ func TestTimeoutSharesOnlyAWriteWithItsPeriodAndLock(t *testing.T) {
 		f.defersSaves = true
 		f.selectProposal(f.buildProposal(initialWall), 0)
 		change(f)
-		f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), lastTick, 9))
+		partial := f.buildTimeoutQuorum(f.getRoundPeriod().Period, nil)
+		partial.IsPartial = true
+		f.receive(1, partial)
 		f.wait(time.Minute)
 		expectSent[*consensus.TimeoutVote](f, false, "before any write")
 		f.handle(consensus.RecordSaved{})

@@ -36,7 +36,8 @@ func (c *Core) advanceStakeVotes() {
 	} else if !p.prepare.isCast && p.hasTimers {
 		c.advancePrepare(r)
 	}
-	if p.timeout.isCast || c.isTimeoutDue(p) {
+	// A timeout during the write of the prepare vote could leave no sooner, and would rule out the commit vote.
+	if isPreparing := p.prepare.isCast && p.prepare.message == nil && c.recorder.isSaving; p.timeout.isCast || c.isTimeoutDue(p) && !isPreparing {
 		c.castTimeout()
 	}
 }

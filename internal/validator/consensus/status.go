@@ -65,7 +65,7 @@ type Status struct {
 	Phase Phase `json:"phase"`
 	// Reason explains Phase in one sentence. It names no height, round or epoch, so it may be shown before MayShowHead.
 	Reason string `json:"reason"`
-	// ClockConflict is a sentence if the local clock makes the validator refuse new blocks, or else empty.
+	// ClockConflict explains a clock that is not set, and names the clocks that differ while the round is late. It is otherwise empty.
 	ClockConflict string `json:"clock_conflict,omitempty"`
 	// IsVoting is false for an observer, and until the restart procedure permits every vote.
 	IsVoting bool `json:"is_voting"`
@@ -101,7 +101,7 @@ func (c *Core) GetStatus() Status {
 		Counters:        c.counters,
 	}
 	status.Phase, status.Reason = c.describePhase(status.Beacon)
-	status.ClockConflict = c.clock.describeConflict()
+	status.ClockConflict = c.clock.describeConflict(c.current.epoch, status.Period > 0 || c.current.period.hasExpired)
 	if status.IsDiskEmpty {
 		status.Reason += "; the data directory began empty, so this validator neither votes nor answers status requests until the others certify a block, or two in short rounds"
 	}

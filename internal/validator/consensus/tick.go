@@ -53,7 +53,7 @@ func (c *Core) isTickDue(r *round, number uint8) bool {
 	} else if block != nil {
 		waitStart = max(waitStart, block.validationStart)
 	}
-	return c.pollTimer(waitStart + c.timing.getExecutionTimeout())
+	return c.pollTimer(waitStart + c.timing.getExecutionTimeout(p.Period))
 }
 
 // findNeededBlock returns the block for which the validator will probably vote next in r, or nil.

@@ -94,6 +94,33 @@ func TestTickWaitsForAnOutstandingWrite(t *testing.T) {
 	expectSent[*consensus.TickVote](f, true, "after the write")
 }
 
+// Faulty stake can complete the ticks without this validator.
+func TestSlowWriteOfAPrepareVoteKeepsTheCommitVotePossible(t *testing.T) {
+	f := newTickFixture(t)
+	f.defersSaves = true
+	proposal := f.buildProposal(initialWall)
+	f.selectProposal(proposal, 0)
+	f.receive(1, f.buildTickQuorum(f.getRoundPeriod(), lastTick, 9))
+	f.wait(30 * time.Second)
+	f.defersSaves = false
+	f.handle(consensus.RecordSaved{})
+	f.receive(1, f.buildLock(0, proposal.Priority.Block))
+	expectSent[*consensus.CommitVote](f, true, "on a prepare quorum that follows the write")
+}
+
+func TestRoundOfVersion4DoublesAnInheritedWaitThatWasTooShort(t *testing.T) {
+	f := newVersion4TickFixture(t)
+	for _, commitPeriod := range []uint32{3, 1} {
+		f.receive(1, f.buildTimeoutQuorum(commitPeriod-1, nil))
+		f.wait(6 * time.Second)
+		f.config.Head.Certificate.CommitPeriod = commitPeriod
+		f.applyBlock()
+	}
+	f.takeActions()
+	f.wait(28 * time.Second)
+	expectSent[*consensus.TimeoutVote](f, false, "28 s into a round whose parent failed period 0 with a wait of 14 s")
+}
+
 func TestTickWaitsForAValidationAsLongAsEarlierOnesTook(t *testing.T) {
 	f := newTickFixture(t)
 	f.defersValidations = true

@@ -98,12 +98,13 @@ func (t *timing) dropExecutions(height uint64) {
 	maps.DeleteFunc(t.executionStarts, func(key execution, _ time.Duration) bool { return key.Round <= height })
 }
 
-// getExecutionTimeout returns the time for which ticks wait for a build or a validation.
-func (t *timing) getExecutionTimeout() time.Duration {
+// getExecutionTimeout returns the time for which ticks wait for a build or a validation. Its limit grows with period.
+func (t *timing) getExecutionTimeout(period uint32) time.Duration {
+	const maxLimitPeriod = 1 << 16 // prevents an overflow
 	if t.executionDurations.Len() == 0 {
 		return 0
 	}
-	return min(3*t.executionDurations.Get(50), maxExtension)
+	return min(3*t.executionDurations.Get(50), maxExtension*time.Duration(1+min(period, maxLimitPeriod)))
 }
 
 // getValidationLead returns how long before its vote a validator must begin to validate a block.

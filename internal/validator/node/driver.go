@@ -27,7 +27,6 @@ func (n *node) newCore(ctx context.Context) (*consensus.Core, error) {
 	votes := n.ledger.Votes.LoadVoteRecord()
 	initTime, wasInitialized := readInitTime(n.config, n.network)
 	config := consensus.Config{
-		IsClockDeclared: n.options.isClockDeclared,
 		Network:         n.network,
 		Parameters:      *n.parameters,
 		Head:            head,

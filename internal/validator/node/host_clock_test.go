@@ -18,8 +18,5 @@ func TestOnlyTheOperatorOrALoopbackAddressOverridesTheKernelsClockStatus(t *test
 		if actual := options.IsClockSynchronized(); actual != test.isSynchronized {
 			t.Errorf("IsClockSynchronized is %t with peer_address %q and trust_clock %t", actual, test.config.PeerAddress, test.config.TrustClock)
 		}
-		if expected := test.isSynchronized && !isKernelClockSynchronized(); options.isClockDeclared != expected {
-			t.Errorf("isClockDeclared is %t with peer_address %q, expected %t", options.isClockDeclared, test.config.PeerAddress, expected)
-		}
 	}
 }

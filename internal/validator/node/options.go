@@ -23,8 +23,6 @@ type Options struct {
 	LogOutput *logqueue.Writer
 	// IsClockSynchronized reports whether something confirms WallClock. It must be safe for concurrent use.
 	IsClockSynchronized func() bool
-	// isClockDeclared means that only the configuration confirmed WallClock at the start.
-	isClockDeclared bool
 	// Logger must not block, because the validator's loops call it.
 	Logger        *slog.Logger
 	WrapSocket    func(transport.Socket) transport.Socket
@@ -65,7 +63,6 @@ func (o *Options) setDefaults(config *Config) {
 	}
 	if o.IsClockSynchronized == nil {
 		trustsClock := config.trustsClock()
-		o.isClockDeclared = trustsClock && !isKernelClockSynchronized()
 		o.IsClockSynchronized = func() bool { return trustsClock || isKernelClockSynchronized() }
 	}
 	if o.OnTask == nil {

@@ -3,7 +3,6 @@ package node_test
 import (
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,13 +57,23 @@ func restartWithSlowClock(c *nodetest.Cluster, isSynchronized bool) {
 	time.Sleep(30 * time.Second)
 }
 
-func TestDiagnosisNamesASlowClockThatRefusesProposals(t *testing.T) {
+func TestDiagnosisNamesTheClocksThatDisagreeAfterARestart(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
-		const cause = "If this host's clock is slow"
-		restartWithSlowClock(c, true)
-		if isSlowNamed, isCorrectNamed := hasCause(t, c, 3, cause), hasCause(t, c, 0, cause); !isSlowNamed || isCorrectNamed {
-			t.Errorf("the slow clock is named: %t, and a correct one: %t; expected true and false", isSlowNamed, isCorrectNamed)
+		const cause = "differ from this validator's"
+		for _, id := range c.ListValidators() {
+			c.Kill(id)
+		}
+		c.Isolate()
+		time.Sleep(11 * time.Minute)
+		c.Restart(0, nil)
+		c.Restart(1, nil)
+		c.Restart(3, func(_ protocol.ValidatorID, options *node.Options) {
+			options.WallClock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
+		})
+		time.Sleep(30 * time.Second)
+		if !hasCause(t, c, 0, cause+": validator 3 by -600 s.") || !hasCause(t, c, 3, "validator 0 by +600 s") {
+			t.Error("the two sides do not name each other's clocks")
 		}
 		c.Restart(3, nil)
 		time.Sleep(30 * time.Second)
@@ -77,21 +86,24 @@ func TestDiagnosisNamesASlowClockThatRefusesProposals(t *testing.T) {
 
 func TestLedgerTimeAdvancesWithASlowClockAfterALongHalt(t *testing.T) {
 	t.Parallel()
-	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
-		restartWithSlowClock(c, false)
-		if age := time.Since(time.UnixMilli(int64(c.GetStatus(0).LedgerTime))); age > time.Minute {
-			t.Fatalf("ledger time is %v old with 77%% of stake connected, expected at most 1m", age)
-		}
-		load := nodetest.Load{Duration: 30 * time.Second, Interval: time.Second, Validators: []protocol.ValidatorID{0, 3}, Lifetimes: []time.Duration{time.Minute}}
-		nodetest.RequireSettled(t, c.StartLoad(load)())
-	})
+	for _, isSynchronized := range []bool{false, true} {
+		nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
+			restartWithSlowClock(c, isSynchronized)
+			if age := time.Since(time.UnixMilli(int64(c.GetStatus(0).LedgerTime))); age > time.Minute {
+				t.Fatalf("ledger time is %v old with 77%% of stake connected, expected at most 1m", age)
+			}
+			load := nodetest.Load{Duration: 30 * time.Second, Interval: time.Second, Validators: []protocol.ValidatorID{0, 3}, Lifetimes: []time.Duration{time.Minute}}
+			nodetest.RequireSettled(t, c.StartLoad(load)())
+		})
+	}
 }
 
-func TestNetworkWithoutSynchronizedClocksSurvivesRollingRestartsAndExplainsAFullOne(t *testing.T) {
+func TestNetworkWithoutSynchronizedClocksSurvivesRestartsAndExplainsItsWait(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
-		var isSynchronized atomic.Bool
-		configure := func(_ protocol.ValidatorID, options *node.Options) { options.IsClockSynchronized = isSynchronized.Load }
+		configure := func(_ protocol.ValidatorID, options *node.Options) {
+			options.IsClockSynchronized = func() bool { return false }
+		}
 		load := nodetest.Load{Duration: 4 * time.Second, Interval: time.Second, Validators: c.ListValidators()}
 		for _, id := range c.ListValidators() {
 			c.Restart(id, configure)
@@ -102,15 +114,15 @@ func TestNetworkWithoutSynchronizedClocksSurvivesRollingRestartsAndExplainsAFull
 			c.Kill(id)
 		}
 		c.Isolate()
+		time.Sleep(time.Minute)
 		for _, id := range c.ListValidators() {
 			c.Restart(id, configure)
 		}
 		time.Sleep(10 * time.Second)
 		if !hasCause(t, c, 0, "trust_clock") {
-			t.Error("the diagnosis does not name the unconfirmed clock")
+			t.Error("the diagnosis does not name the unsynchronized clock")
 		}
-		isSynchronized.Store(true)
-		time.Sleep(10 * time.Second)
+		time.Sleep(time.Minute)
 		nodetest.RequireSettled(t, c.StartLoad(load)())
 	})
 }
