@@ -117,6 +117,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} holds proof of two certified blocks at height {{ $value | printf \"%.0f\" }}"
+      - alert: DovetailRetiredKeysUsed
+        expr: dovetail_retired_key_fork_height > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} was served another history that retired keys have certified"
       - alert: DovetailCertificateExpiring
         expr: dovetail_resource_remaining{resource="tls_certificate_seconds"} and dovetail_resource_low == 1
         labels: { severity: critical }

@@ -206,6 +206,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'dovetail_retired_key_fork_height{instance="v0"}', values: 0x10 1x9 }
+    alert_rule_test:
+      - { alertname: DovetailRetiredKeysUsed, eval_time: 5m, exp_alerts: [] }
+      - alertname: DovetailRetiredKeysUsed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: v0, severity: critical }
+            exp_annotations: { summary: "v0 was served another history that retired keys have certified" }
+
+  - interval: 1m
+    input_series:
       - { series: 'dovetail_resource_remaining{instance="v0", resource="tls_certificate_seconds"}', values: 172800x20 }
       - { series: 'dovetail_resource_low{instance="v0", resource="tls_certificate_seconds"}', values: 1x20 }
       - { series: 'dovetail_resource_remaining{instance="v1", resource="tls_certificate_seconds"}', values: 5000000x20 }

@@ -31,6 +31,9 @@ type forkReport struct {
 	client.Fork
 	// isExact means that the histories agree below Height.
 	isExact bool
+	// otherHash and signers are those of the other block at Height.
+	otherHash protocol.Hash
+	signers   protocol.Bitmap
 }
 
 // runForkDetection compares the local history with that of peers while the ledger is stalled, and after a
@@ -38,7 +41,8 @@ type forkReport struct {
 // height at which two histories differ, or ctx ends.
 func (n *replica) runForkDetection(ctx context.Context) error {
 	for sleep(ctx, forkSearchInterval) {
-		if n.hasSeenOtherParent.Swap(false) {
+		// A real fork under retired keys needs many witnesses.
+		if n.hasSeenOtherParent.Swap(false) || n.isStalled() && n.getRetiredForkHeight() > 0 {
 			n.detectFork(ctx, forkWitnessCount)
 		} else if n.isStalled() {
 			n.detectFork(ctx, 1)
@@ -56,7 +60,7 @@ func (n *replica) detectFork(ctx context.Context, peerCount int) {
 	for _, peer := range n.role.drawReachablePeers(peerCount) {
 		searches.Go(func() {
 			if fork := n.searchFork(ctx, peer); fork != nil {
-				n.recordFork(fork)
+				n.judgeFork(peer, fork)
 			}
 		})
 	}
@@ -143,7 +147,7 @@ func (n *replica) searchFork(ctx context.Context, peer protocol.ValidatorID) (fo
 // lowerFork returns the report for other, a certified block whose hash differs from that in the block table. If the local block is
 // unreadable, the proof stays that of higher, which may be nil. If it equals other, the table is wrong, and the result is higher.
 func (n *replica) lowerFork(higher *forkReport, other *protocol.CertifiedBlock) *forkReport {
-	height, fork := other.Header.Height, &forkReport{isExact: true}
+	height, fork := other.Header.Height, &forkReport{isExact: true, otherHash: other.Header.Hash(n.network), signers: other.Certificate.Commit.Signers}
 	if local, err := n.ledger.GetBlock(height); err == nil {
 		if fork.Local, fork.Other = n.buildPublicBlock(local), n.buildPublicBlock(other); fork.Local.Hash == fork.Other.Hash {
 			return higher
@@ -181,6 +185,9 @@ func (n *replica) describeFork(diagnosis *client.Diagnosis) {
 		cause = fmt.Sprintf("The ledger has FORKED at height %d or below: a certified checkpoint does not continue this validator's blocks. "+
 			"The proof follows once a peer can read its blocks up to that height, which may need its archive.", height)
 	} else {
+		if cause, hasClaim := n.describeForkClaim(); hasClaim {
+			diagnosis.Causes = append(diagnosis.Causes, cause)
+		}
 		return
 	}
 	diagnosis.State = "forked"

@@ -158,6 +158,7 @@ func (n *replica) collectHealth(sink metricSink) {
 		sink.addGauge("beacon_threshold_shares", "Beacon shares that a seed needs.", float64(diagnosis.Beacon.Threshold))
 	}
 	sink.addGauge("fork_height", "Lowest known height with two certified blocks; 0 if there is none.", float64(n.getForkHeight()))
+	sink.addGauge("retired_key_fork_height", "Lowest height at which a peer has served another block that only retired keys support; 0 if there is none.", float64(n.getRetiredForkHeight()))
 	sink.addGauge("equivocators", "Validators against which proof of equivocation is stored.", float64(len(diagnosis.Equivocators)))
 	sink.addGauge("pending_transfers", "Transfers accepted here and not yet certified.", float64(diagnosis.PendingTransfers))
 	sink.addGauge("oldest_pending_transfer_age_seconds", "Age of the oldest transfer accepted here and not yet certified.", float64(diagnosis.OldestPendingAgeMillis)/1000)

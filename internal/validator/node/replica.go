@@ -47,6 +47,7 @@ type replica struct {
 
 	hasSeenOtherParent atomic.Bool
 	fork               atomic.Pointer[forkReport]
+	forkClaims         forkClaims
 	// contradictedHeight is that of syncHistory at the opening.
 	contradictedHeight uint64
 }
