@@ -54,7 +54,9 @@ func (c *Core) advanceClock() {
 	case !clock.isSet && !c.restart.isComplete:
 		return // The replies of the restart procedure have the peers' times.
 	case !clock.isSet:
-		interval = unsetProbeInterval
+		if interval = unsetProbeInterval; !c.pollTimer(clock.restartedAt + interval) {
+			return // More of those replies are in flight.
+		}
 	}
 	if c.pollTimer(prober.probedAt + interval) {
 		c.scheduleTick(c.now + interval)
