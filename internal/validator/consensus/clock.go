@@ -104,7 +104,7 @@ func (c *clock) writeReport(reply *StatusReply) {
 }
 
 func (c *clock) setHeadTimestamp(timestamp protocol.Time) {
-	c.ledgerOrigin = computeOrigin(timestamp, c.monotonic)
+	c.ledgerOrigin, c.prober.hasPeerRestarted = computeOrigin(timestamp, c.monotonic), false
 }
 
 // isTooLate reports whether a new block's timestamp would move ledger time ahead. Peers' clocks count up to maxPeerLead, so that

@@ -24,7 +24,7 @@ type clockProber struct {
 	// nextIndex is the index in the snapshot at which the next probe begins.
 	nextIndex int
 	probedAt  time.Duration
-	// hasPeerRestarted covers the time since probedAt.
+	// hasPeerRestarted covers the time since probedAt and the last block.
 	hasPeerRestarted bool
 	// compareAt is Never unless a reply has arrived since the last comparison.
 	compareAt time.Duration
