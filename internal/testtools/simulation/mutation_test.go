@@ -42,6 +42,7 @@ var mutations = []sourceMutation{
 	{"step_timer", "round.go", "return step == 0 || c.hasReached(p.getStepStart(step))", "return true"},
 	{"clock_rule", "clock.go", "maxPeerLead))+MaxClockSkew", "maxPeerLead))+1000*MaxClockSkew"},
 	{"unset_clock_dates_no_block", "proposal.go", "!own.isBuilding && c.clock.isSet", "!own.isBuilding"},
+	{"unset_clock_prepares_no_block", "stake_vote.go", " || !c.clock.isSet && block.prepared == nil", ""},
 	{"quorum_of_wall_clocks", "clock_agreement.go", "!epoch.isQuorum(agreeingStake)", "!epoch.includesHonestStake(agreeingStake)"},
 	{"disputed_wall_clock", "clock_agreement.go", "isDisputed := epoch", "isDisputed := false && epoch"},
 	{"wait_for_late_clocks", "clock_agreement.go", "return start + startCheckDuration", "return start"},

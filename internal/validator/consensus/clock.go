@@ -35,7 +35,7 @@ const (
 // An origin is a clock's reading at monotonic time 0.
 type clock struct {
 	// isSet means that peers have agreed with origin; see comparePeerClocks. Until then origin is wallOrigin, and may neither
-	// date a block nor decide on another validator's timestamp.
+	// date a block nor admit a prepare vote for a new one.
 	isSet          bool
 	isSynchronized bool
 	// restartedAt is Never until the restart procedure is complete.
@@ -110,12 +110,12 @@ func (c *clock) setHeadTimestamp(timestamp protocol.Time) {
 // isTooLate reports whether a new block's timestamp would move ledger time ahead. Peers' clocks count up to maxPeerLead, so that
 // slow clocks do not block the proposals of the rest.
 func (c *clock) isTooLate(timestamp protocol.Time) bool {
-	return !c.isSet || timestamp > c.readAt(min(max(c.origin, c.peerOrigin), c.origin+maxPeerLead))+MaxClockSkew
+	return timestamp > c.readAt(min(max(c.origin, c.peerOrigin), c.origin+maxPeerLead))+MaxClockSkew
 }
 
 // isTooEarly reports whether a new block's timestamp would settle transfers that expired during a halt.
 func (c *clock) isTooEarly(timestamp protocol.Time) bool {
-	return !c.isSet || timestamp < c.getTime()-maxTimestampLag
+	return timestamp < c.getTime()-maxTimestampLag
 }
 
 // addSample takes the timestamp of a certified block, whose proposal arrived at the monotonic time arrivalTime.

@@ -164,7 +164,7 @@ func TestUnsetClockDatesNoBlockAndIsNotReported(t *testing.T) {
 	}
 	f.expectConflict("trust_clock")
 	f.isUnsynchronized, f.hasNoSeats = false, true
-	f.wait(500 * time.Millisecond)
+	f.wait(2 * time.Second)
 	expectSent[*consensus.PrepareVote](f, true, "after the synchronization")
 }
 

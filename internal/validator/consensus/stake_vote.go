@@ -48,7 +48,7 @@ func (c *Core) advancePrepare(r *round) {
 		return
 	}
 	block := r.ensureBlock(quorum.Block)
-	if block.validity != validityValid || !r.isJustified(block) {
+	if block.validity != validityValid || !r.isJustified(block) || !c.clock.isSet && block.prepared == nil {
 		return
 	}
 	if !slices.Contains(r.retained, block) {
