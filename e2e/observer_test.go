@@ -144,6 +144,12 @@ func TestDevnetObserverServesCommandsConsoleAndMetrics(t *testing.T) {
 			t.Errorf("expected %q in:\n%s", expected, text)
 		}
 	}
+	upgradePattern := regexp.MustCompile("(?m)" + regexp.MustCompile(`until .* grep (?:-E )?'(.*)';`).FindStringSubmatch(readText(t, "../docs/upgrades.md"))[1])
+	for _, url := range n.urls {
+		if status := n.run("status --node %s", url); !upgradePattern.MatchString(status) {
+			t.Errorf("the manual's upgrade loop waits for %s, which this status lacks:\n%s", upgradePattern, status)
+		}
+	}
 	n.requireFailure("observer's", "node recover --config net/observers/0/config.json --min-height 1 --accept-fork-risk")
 }
 

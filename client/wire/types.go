@@ -5,6 +5,7 @@ package wire
 import (
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/strictjson"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -168,7 +169,9 @@ type Account struct {
 	// Reserved is the part of Balance and CreditLimit that open reservations hold.
 	Reserved protocol.Amount `json:"reserved,omitzero"`
 	IsClosed bool            `json:"closed,omitzero"`
-	Height   uint64          `json:"height"`
+	// IsSuspended reports that the account's firm is suspended or removed, so none of the balance can be paid.
+	IsSuspended bool   `json:"suspended,omitzero"`
+	Height      uint64 `json:"height"`
 	// StaleMillis is as in Status.
 	StaleMillis int64 `json:"stale_ms,omitzero"`
 }
@@ -255,6 +258,19 @@ type PendingChange struct {
 	FirstHeight uint64              `json:"first_height"`
 	Type        protocol.ActionType `json:"type"`
 	Description string              `json:"description"`
+}
+
+// UnmarshalJSON leaves Type 0 for a name that this release lacks. Such a change must not fail the status and the registry, which payments need.
+func (c *PendingChange) UnmarshalJSON(data []byte) error {
+	type fields PendingChange
+	var decoded struct {
+		fields
+		Type string `json:"type"`
+	}
+	err := strictjson.UnmarshalResponse(data, &decoded)
+	*c = PendingChange(decoded.fields)
+	_ = c.Type.UnmarshalText([]byte(decoded.Type)) // Description has the name.
+	return err
 }
 
 // Evidence proves that a validator signed two conflicting messages.

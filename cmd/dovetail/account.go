@@ -51,8 +51,8 @@ func newAccountGetCommand() *cobra.Command {
 				height += fmt.Sprintf(" (NOT CURRENT: this block is %s old)", formatAge(account.StaleMillis))
 			}
 			balance := formatMoney(account.Balance, account.Currency)
-			if account.Reserved > 0 {
-				balance += fmt.Sprintf("\nreserved      %s\navailable     %s", formatMoney(account.Reserved, account.Currency), formatMoney(account.GetAvailable(), account.Currency))
+			if account.Reserved > 0 || account.IsSuspended {
+				balance += fmt.Sprintf("\nreserved      %s\navailable     %s", formatMoney(account.Reserved, account.Currency), formatAvailable(account))
 			}
 			return cli.Printf(command, account, "account       %s\nbalance       %s\ncredit limit  %s\nheight        %s",
 				name, balance, formatMoney(account.CreditLimit, account.Currency), height)
@@ -60,6 +60,13 @@ func newAccountGetCommand() *cobra.Command {
 	}
 	connection.AddFlags(command)
 	return command
+}
+
+func formatAvailable(account *client.Account) string {
+	if account.IsSuspended {
+		return "none, because the firm is suspended"
+	}
+	return formatMoney(account.GetAvailable(), account.Currency)
 }
 
 func newAccountStatementCommand() *cobra.Command {

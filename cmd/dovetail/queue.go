@@ -82,7 +82,7 @@ func printQueue(ctx context.Context, command *cobra.Command, ledger *client.Clie
 			queued = queued.Add(payments[index].Transfer.Amount)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s  queued %s  available %s  reserved %s  credit limit %s\n", account.ID, money.FormatMoney(queued.Int(), account.Currency),
-			formatMoney(account.GetAvailable(), account.Currency), formatMoney(account.Reserved, account.Currency), formatMoney(account.CreditLimit, account.Currency))
+			formatAvailable(account), formatMoney(account.Reserved, account.Currency), formatMoney(account.CreditLimit, account.Currency))
 	}
 	return printElements(command, payments, writePendingLine)
 }

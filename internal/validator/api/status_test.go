@@ -48,3 +48,10 @@ func TestDiagnosisHasAFirmsResourceOnlyForThatFirmAndTheOwner(t *testing.T) {
 	}
 	expectEqual(t, "operator's resource count", len(decodeReply[client.Diagnosis](f, f.get("/v1/diagnosis")).Resources), 2)
 }
+
+func TestAccountOfASuspendedFirmSaysSo(t *testing.T) {
+	f := newFixture(t)
+	f.commitGovernance(protocol.Action{Type: protocol.ActionSuspendFirm, Firm: 1})
+	expectEqual(t, "suspended of firm 1", decodeReply[client.Account](f, f.get("/v1/accounts/F1-1")).IsSuspended, true)
+	expectEqual(t, "suspended of firm 0", decodeReply[client.Account](f, f.get("/v1/accounts/F0-1")).IsSuspended, false)
+}

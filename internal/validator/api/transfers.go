@@ -254,8 +254,9 @@ func (s *Server) getAccount(c *call) error {
 }
 
 func (c *call) convertAccount(account query.Account, head *execution.Head) *wire.Account {
+	firm := head.Registry.GetFirm(account.ID.Firm())
 	return &wire.Account{
 		ID: account.ID, Currency: account.Currency, Balance: account.Balance, CreditLimit: account.CreditLimit, Height: head.Header.Height,
-		Reserved: account.Reserved, IsClosed: account.IsClosed, StaleMillis: c.staleMillis,
+		Reserved: account.Reserved, IsClosed: account.IsClosed, IsSuspended: firm.IsSuspended || firm.IsRemoved, StaleMillis: c.staleMillis,
 	}
 }

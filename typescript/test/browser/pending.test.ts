@@ -38,6 +38,10 @@ async function checkQueue(page: Page, devnet: Devnet, firm: number): Promise<voi
   const expectedQueue = new RegExp(`Queued payments2 at height \\d+${account}, urgent1000000\\.01 USD.*${urgent}${account}, low.*${low}`);
   await submitLookup(page, account, expectedQueue);
   await submitLookup(page, `F${firm}`, new RegExp(`queue of firm ${firm}${expectedQueue.source}`));
+  const [, queueHeight] = /2 at height (\d+)/.exec(await page.innerText('#lookup-result')) ?? [];
+  await page.locator('#lookup-result dd', { hasText: urgent }).selectText();
+  await waitForText(page, '#lookup-result', new RegExp(`2 at height (?!${queueHeight}F)\\d+F`));
+  assert.match(await page.evaluate('String(getSelection())'), new RegExp(urgent));
   await devnet.runCommand('queue', 'cancel', '--firm', String(firm), low);
   await waitForText(page, '#lookup-result', 'Queued payments1 at');
   await submitLookup(page, low, /Statuscancelled, after it was queued.*Endingcancellation/);
@@ -51,6 +55,29 @@ async function checkMessage(page: Page, devnet: Devnet, firm: number): Promise<v
   await devnet.runCommand('transfer', 'send', '--id', paymentId, '--from', `F${firm}-4`, '--to', 'F3-1', '--currency', 'USD', '--amount', '1');
   await devnet.runCommand('recall', 'send', '--firm', String(firm), '--id', id, paymentId);
   await submitLookup(page, id, /Statusdelivered.*Kindmessage, which moves no moneyRecipientfirm 3Content/);
+}
+
+async function checkReturn(page: Page, devnet: Devnet, firm: number): Promise<void> {
+  const [paymentId, id] = [randomUUID(), randomUUID()];
+  await devnet.runCommand('transfer', 'send', '--id', paymentId, '--from', `F${firm}-5`, '--to', 'F3-1', '--currency', 'USD', '--amount', '500');
+  await page.route('**/trace*', (route) => route.abort());
+  await submitLookup(page, paymentId.replaceAll('-', '').toUpperCase(), /Statussettled.*TraceThe validator does not answer/);
+  await page.unrouteAll();
+  await waitForText(page, '#lookup-result', /StatussettledPosition[^A-Z]*Time.*Proposed/);
+  await devnet.runCommand('transfer', 'return', '--firm', String(firm), '--id', id, '--amount', '200', paymentId);
+  await waitForText(page, '#lookup-result', /Statussettled.*Returned2\.00 USD.*Amount5\.00 USD/);
+  await submitLookup(page, id, new RegExp(`Kindreturn.*Return of${firm}/${paymentId}`));
+}
+
+async function checkAvailableFunds(page: Page): Promise<void> {
+  await submitLookup(page, 'F0-999999', 'Not found');
+  assert.match(await page.innerText('#lookup-scope'), /^(?!.*may be pending).*No such block, position, firm or account/);
+  const account = { currency: 'USD', balance: '900', credit_limit: '5000', reserved: '200', height: 1 };
+  for (const [suspended, expected] of [[false, /Available7\.00 USD/], [true, /Availablenone, because the firm is suspended/]] as const) {
+    await page.route('**/v1/accounts/F0-7*', (route) => route.fulfill({ json: { ...account, suspended } }));
+    await submitLookup(page, 'F0-7', expected);
+  }
+  await page.unrouteAll();
 }
 
 async function checkRestartInHalt(page: Page, devnet: Devnet): Promise<void> {
@@ -68,6 +95,7 @@ async function checkRestartInHalt(page: Page, devnet: Devnet): Promise<void> {
       await waitForText(page, '#state', 'No quorum reachable');
       await waitForText(page, '#validators tbody', /^1unreachable2unreachable0reachable.*3reachable/);
       await waitForText(page, '#firms', 'firm-1');
+      await waitForText(page, '#summary', 'Blocks behindunknown');
     } finally {
       if (child.kill('SIGKILL')) await once(child, 'exit');
     }
@@ -89,7 +117,10 @@ test('the console shows pending transfers, at a validator and at an observer', {
       await context.test(`${name}: reservations and funds`, () => checkReservations(page, devnet, firm));
       await context.test(`${name}: queues`, () => checkQueue(page, devnet, firm));
       await context.test(`${name}: messages`, () => checkMessage(page, devnet, firm));
+      await context.test(`${name}: latency`, () => waitForText(page, '#latency-chart', /\d ms/));
+      await context.test(`${name}: returns`, () => checkReturn(page, devnet, firm));
     }
+    await context.test('available funds are those of the commands', () => checkAvailableFunds(page));
     await context.test('a validator that restarts in a halt shows who is unreachable', () => checkRestartInHalt(page, devnet));
     assert.deepEqual(errors, []);
   });

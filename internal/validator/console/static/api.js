@@ -18,7 +18,7 @@
 /** @typedef {{releases: {release: string, validators: number[]}[]}} Versions */
 /**
  * @typedef {{id: string, debit_account: string, credit_account: string, currency: string, amount: string, reference?: string, kind?: string, reserve_until_ms?: number,
- *   hash_lock?: string, reservation?: string, preimage?: string, queue_until_ms?: number, priority?: string, queued_payment?: string}} Transfer
+ *   hash_lock?: string, reservation?: string, preimage?: string, queue_until_ms?: number, priority?: string, queued_payment?: string, return_of?: string}} Transfer
  */
 /** @typedef {{height: number, index: number}} Position */
 /** @typedef {{firm: number, id: string, status: string, result?: string, position?: Position, timestamp_ms?: number, transfer?: Transfer}} TransferRecord */
@@ -90,13 +90,16 @@ export const fetchTransfer = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id
 /** @type {(firm: number, id: string) => Promise<TransferRecord>} */
 export const fetchEnding = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}/ending?allow_stale=true`);
 
+/** @type {(firm: number, id: string) => Promise<string>} */
+export const fetchReturnedAmount = async (firm, id) => (await fetchJSON(`/v1/transfers/${firm}/${id}/returned?allow_stale=true`, 'low')).amount;
+
 /** @type {(firm: number, id: string) => Promise<Trace>} */
 export const fetchTrace = (firm, id) => fetchJSON(`/v1/transfers/${firm}/${id}/trace?allow_stale=true`, 'low');
 
 /** @type {(firm: number, start: {from_height: string} | {cursor: string}) => Promise<{next: string, has_more: boolean, transfers: TransferRecord[]}>} */
 export const fetchRejections = (firm, start) => fetchJSON(`/v1/firms/${firm}/rejections?${new URLSearchParams(start)}&allow_stale=true`, 'low');
 
-/** @type {(id: string) => Promise<{currency: string, balance: string, credit_limit: string, reserved?: string, closed?: boolean, height: number}>} */
+/** @type {(id: string) => Promise<{currency: string, balance: string, credit_limit: string, reserved?: string, closed?: boolean, suspended?: boolean, height: number}>} */
 export const fetchAccount = (id) => fetchJSON(`/v1/accounts/${id}?allow_stale=true`);
 
 /** @type {(firm: number, cursor?: string) => Promise<{height: number, next?: string, payments: QueuedPayment[]}>} */

@@ -20,16 +20,23 @@ export function createElement(tag, ...children) {
   return element;
 }
 
+/** @type {(parent: Node, children: Node[]) => void} */
+function updateChildren(parent, children) {
+  const oldChildren = Array.from(parent.childNodes);
+  for (const oldChild of oldChildren.slice(children.length)) oldChild.remove();
+  for (const [index, child] of children.entries()) {
+    const oldChild = oldChildren[index];
+    if (!oldChild) parent.appendChild(child);
+    else if (child.cloneNode().isEqualNode(oldChild.cloneNode())) updateChildren(oldChild, Array.from(child.childNodes));
+    else oldChild.replaceWith(child);
+  }
+}
+
 /**
- * Leaves equal content in the document, which keeps the user's text selection.
+ * Replaces only the nodes that differ, which keeps the user's text selection in the others.
  * @type {(id: string, children: Node[]) => void}
  */
-export function renderChildren(id, children) {
-  const element = getElement(id);
-  const hasEqualLength = element.childNodes.length === children.length;
-  if (hasEqualLength && children.every((child, index) => child.isEqualNode(element.childNodes.item(index)))) return;
-  element.replaceChildren(...children);
-}
+export const renderChildren = (id, children) => updateChildren(getElement(id), children);
 
 /** @type {(id: string, headings: string[], rows: Row[]) => void} */
 export function renderTable(id, headings, rows) {

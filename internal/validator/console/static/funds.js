@@ -47,11 +47,11 @@ export async function describeQueue(firm, account) {
 
 /** @type {(firm: number, id: string) => Promise<Field[]>} */
 export async function describeAccount(firm, id) {
-  const [{ currency, balance, credit_limit: creditLimit, reserved = '0', closed, height }, exponents] = await Promise.all([fetchAccount(id), fetchExponents()]);
+  const [{ currency, balance, credit_limit: creditLimit, reserved = '0', closed, suspended, height }, exponents] = await Promise.all([fetchAccount(id), fetchExponents()]);
   /** @param {string | bigint} amount */
   const format = (amount) => formatMoney(amount, currency, exponents);
   return [
     ['Account', `${id}${closed ? ' (closed)' : ''} at height ${height}`], ['Balance', format(balance)], ['Credit limit', format(creditLimit)], ['Reserved', format(reserved)],
-    ['Available', format(closed ? 0n : BigInt(balance) + BigInt(creditLimit) - BigInt(reserved))], ...(await describeQueue(firm, id)),
+    ['Available', suspended ? 'none, because the firm is suspended' : format(BigInt(balance) - BigInt(reserved))], ...(await describeQueue(firm, id)),
   ];
 }

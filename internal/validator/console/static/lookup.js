@@ -1,16 +1,19 @@
 // Shows every match of a query and what was searched, and repeats the search while its answer can change.
-import { describeError, fetchExponents } from './api.js';
+import { describeError, fetchExponents, fetchReturnedAmount } from './api.js';
 import { createElement, createField, formatShare, getInputValue, renderChildren } from './dom.js';
 import { formatMoney } from './funds.js';
 import { Source } from './model.js';
 import { Search } from './search.js';
-import { describeTrace } from './trace.js';
+import { describeTrace, hasTrace } from './trace.js';
 
 /** @import { Round, Status, Transfer, TransferRecord } from './api.js' */
 /** @import { Field } from './dom.js' */
 /** @import { Model } from './model.js' */
 /** @import { Match, Payment } from './search.js' */
-/** @typedef {{groups: Field[][], scope: string, height: number, refresh: 'never' | 'each block' | 'each poll'}} Answer */
+/**
+ * `finalSearch` is set if no later block changes the matches, but only their returns and traces.
+ * @typedef {{groups: Field[][], scope: string, height: number, refresh: 'never' | 'each block' | 'each poll', finalSearch?: Search}} Answer
+ */
 
 /** The first bytes of an encrypted reference, and its least length. */
 const ENVELOPE_PREFIX = '\xff\x01';
@@ -18,6 +21,8 @@ const MIN_ENVELOPE_BYTES = 166;
 /** The reference of a marker under the ID of an expired group's leg, as expiredLeg of package connector. */
 const EXPIRED_LEG_PATTERN = /^\{"group_expiry_ms":\d+,"debit_account":"(F\d+-\d+)"\}$/;
 const LEDGER_KINDS = ['release', 'settlement', 'discard'];
+/** As TransferKind.IsReturnable of package protocol. A plain transfer has no kind. */
+const RETURNABLE_KINDS = [undefined, 'leg', 'post', 'queueable', 'settlement'];
 const MAX_ACCOUNT_NUMBER = 2 ** 48 - 1;
 
 /** @type {(round: Round) => Field[]} */
@@ -67,13 +72,31 @@ const formatPosition = ({ position }) => `block ${position?.height}, index ${pos
 /** @type {(record: TransferRecord) => boolean} */
 const isOpen = ({ status }) => status === 'reserved' || status === 'queued';
 
-/** Returns the fields of the kinds of reservations and queues. @type {(transfer: Transfer) => Field[]} */
+/** @type {(payment: Payment) => boolean} */
+function isReturnable({ latest, ending = latest }) {
+  return ending.status === 'settled' && ending.transfer !== undefined && RETURNABLE_KINDS.includes(ending.transfer.kind);
+}
+
+/** @type {(payment: Payment, exponents: Record<string, number>) => Promise<Field[]>} */
+async function describeReturns(payment, exponents) {
+  const { firm, id, transfer } = payment.latest;
+  if (!transfer || !isReturnable(payment)) return [];
+  try {
+    const amount = await fetchReturnedAmount(firm, id);
+    return amount === '0' ? [] : [['Returned', formatMoney(amount, transfer.currency, exponents)]];
+  } catch (error) {
+    return [['Returned', `unknown. ${describeError(error)}`]];
+  }
+}
+
+/** Returns the fields of returns, reservations and queues. @type {(transfer: Transfer) => Field[]} */
 function describePendingFields(transfer) {
   const { id, kind = '', reserve_until_ms: reserveUntilMs, queue_until_ms: queueUntilMs } = transfer;
   const deadlineMs = reserveUntilMs ?? queueUntilMs;
   /** @param {string | undefined} pendingId */
   const formatId = (pendingId) => pendingId && `${parseInt(transfer.debit_account.slice(1))}/${pendingId}`;
   const fields = {
+    'Return of': transfer.return_of && `${parseInt(transfer.credit_account.slice(1))}/${transfer.return_of}`,
     Reservation: formatId(kind === 'release' ? id : transfer.reservation),
     'Queued payment': formatId(kind === 'settlement' || kind === 'discard' ? id : transfer.queued_payment),
     Deadline: deadlineMs && new Date(deadlineMs).toISOString(),
@@ -95,13 +118,15 @@ function describeEnding(ending, exponents) {
 }
 
 /** @type {(payment: Payment) => Promise<Field[]>} */
-async function describePayment({ latest: record, earlierAttempts, ending, isUnlinked }) {
+async function describePayment(payment) {
+  const { latest: record, earlierAttempts, ending, isUnlinked } = payment;
   const exponents = await fetchExponents();
   const status = ending ? `${ending.status}, after it was ${record.status}` : formatStatus(record);
   const { firm, id, position, timestamp_ms: timeMs, transfer } = record;
   /** @type {Field[]} */
   const fields = [[position && !transfer ? 'Operation' : 'Transfer', `${firm}/${id}`], ['Status', status]];
   if (position) fields.push(['Position', formatPosition(record)]);
+  fields.push(...(await describeReturns(payment, exponents)));
   if (timeMs) fields.push(['Time', new Date(timeMs).toISOString()]);
   fields.push(...(await describeTrace(record)));
   if (ending) fields.push(...describeEnding(ending, exponents));
@@ -127,14 +152,15 @@ async function describeMatch(match) {
 }
 
 /** @type {(search: Search, isPublic: boolean, hasKeyMatch: boolean, hasRejection: boolean) => string} */
-function describeScope({ height, isStale, errors, hasRefusal, matches }, isPublic, hasKeyMatch, hasRejection) {
+function describeScope({ height, isStale, errors, hasRefusal, namesLedgerItem, matches }, isPublic, hasKeyMatch, hasRejection) {
   if (errors.length > 0) return 'The search is incomplete, and is being repeated.';
   // An account and a queue state their own height.
   const sentences = matches.some((match) => 'fields' in match) ? [] : [`Searched up to height ${height}.`];
   if (isStale) sentences.push('This validator is not current, so later blocks may exist.');
   if (isPublic) return [...sentences, 'Transfers are shown only to members and the operator.'].join(' ');
-  if (matches.length > 0 && !hasKeyMatch) sentences.push('A payment that has this text as its key would be shown too.');
-  if (matches.length === 0) {
+  if (matches.length === 0 && namesLedgerItem) sentences.push('No such block, position, firm or account is visible.');
+  if (!hasKeyMatch && (matches.length > 0 || namesLedgerItem)) sentences.push('A payment that has this text as its key would be shown too.');
+  if (matches.length === 0 && !namesLedgerItem) {
     sentences.push('No transfer ID, UETR, idempotency key, TxId or RtrId matches, but its payment may be pending at another validator or a connector.',
       'Not searched: the TxId of a message with a UETR, MsgId, InstrId, EndToEndId, and the keys of payment files.');
   }
@@ -143,12 +169,16 @@ function describeScope({ height, isStale, errors, hasRefusal, matches }, isPubli
   return sentences.join(' ');
 }
 
-/** @type {(query: string, status: Status, firmCount: number, isPublic: boolean) => Promise<Answer>} */
-async function findAnswer(query, status, firmCount, isPublic) {
+/** @type {(query: string, status: Status, firmCount: number) => Promise<Search>} */
+async function runSearch(query, status, firmCount) {
   const search = new Search(status);
   await search.run(query, Array.from({ length: firmCount }, (_, firm) => firm));
   // A match is newer than the absences that were read before it, so only another search covers its height.
-  if (search.getMatchHeight() > status.height) return findAnswer(query, { ...status, height: search.getMatchHeight() }, firmCount, isPublic);
+  return search.getMatchHeight() > status.height ? runSearch(query, { ...status, height: search.getMatchHeight() }, firmCount) : search;
+}
+
+/** @type {(query: string, search: Search, isPublic: boolean) => Promise<Answer>} */
+async function buildAnswer(query, search, isPublic) {
   const { matches, errors, height } = search;
   const groups = await Promise.all(matches.map(describeMatch));
   if (errors.length > 0) groups.push([['Error', describeError(errors[0])]]);
@@ -158,7 +188,11 @@ async function findAnswer(query, status, firmCount, isPublic) {
   const scope = describeScope(search, isPublic, hasKeyMatch, hasRejection);
   if (errors.length > 0 || search.isStale || statuses.includes('pending')) return { groups, scope, height, refresh: 'each poll' };
   const canChange = hasRejection || statuses.includes('announced') || matches.some((match) => 'fields' in match || ('latest' in match && isOpen(match.latest) && !match.ending));
-  return { groups, scope, height, refresh: hasKeyMatch && !canChange ? 'never' : 'each block' };
+  const payments = matches.filter((match) => 'latest' in match);
+  const finalSearch = hasKeyMatch && !canChange ? search : undefined;
+  if (!payments.every(({ latest }) => hasTrace(latest))) return { groups, scope, height, refresh: 'each poll', finalSearch };
+  // The height of a final search stays behind the head, so the returns are read at each poll.
+  return { groups, scope, height, refresh: finalSearch && !payments.some(isReturnable) ? 'never' : 'each block', finalSearch };
 }
 
 /** @type {(groups: Field[][], scope: string) => void} */
@@ -208,7 +242,7 @@ export class Lookup {
       return;
     }
     // The IDs below next_firm include those of removed firms, whose transfers remain.
-    await answer.update(() => findAnswer(query, status, registry?.next_firm ?? 0, model.isPublic()));
+    await answer.update(async () => buildAnswer(query, previous?.finalSearch ?? (await runSearch(query, status, registry?.next_firm ?? 0)), model.isPublic()));
     if (current !== this.#current) return;
     if (answer.error) renderAnswer([[['Error', describeError(answer.error)]]], '');
     else if (answer.value) renderAnswer(answer.value.groups, answer.value.scope);

@@ -26,7 +26,9 @@ function renderSummary(model) {
     tiles.push(...createTiles([
       ['Reachable stake', diagnosis.total_stake > 0 ? formatShare(diagnosis.reachable_stake, diagnosis.total_stake) : 'unknown'],
       ['Pending at this validator', diagnosis.pending_transfers],
-      [diagnosis.observer ? 'Observer' : `Validator ${diagnosis.validator ?? ''}`, diagnosis.state.replace('_', ' ')], ['Blocks behind', diagnosis.lag_blocks],
+      [diagnosis.observer ? 'Observer' : `Validator ${diagnosis.validator ?? ''}`, diagnosis.state.replace('_', ' ')],
+      // Without new blocks, a node may not learn of later ones.
+      ['Blocks behind', diagnosis.lag_blocks === 0 && !diagnosis.advancing ? 'unknown' : diagnosis.lag_blocks],
     ], model.diagnosis.isCurrent()));
   }
   renderChildren('summary', tiles);

@@ -21,6 +21,8 @@ export class Search {
   /** @type {unknown[]} */ errors = [];
   /** Set if the access rules have hidden a record, or its absence. */
   hasRefusal = false;
+  /** Set if the query has the form of a height, a position, a firm or an account. */
+  namesLedgerItem = false;
   /** What was not found has no position up to this height. */
   height;
   isStale;
@@ -38,8 +40,10 @@ export class Search {
     const [, height, index] = POSITION_PATTERN.exec(query) ?? [];
     const [, firm, firmKey] = /^f?(\d{1,4})[\s/]+(.+)$/i.exec(query) ?? [];
     const [, fundsFirm, accountNumber] = /^F(\d{1,4})(?:-(\d{1,14}))?$/i.exec(query) ?? [];
+    const isHeight = /^0*[1-9]\d{0,11}$/.test(query);
+    this.namesLedgerItem = isHeight || Boolean(height ?? fundsFirm);
     const results = await Promise.allSettled([
-      ...(/^0*[1-9]\d{0,11}$/.test(query) ? [this.#findBlock(Number(query))] : []),
+      ...(isHeight ? [this.#findBlock(Number(query))] : []),
       ...(height && index ? [this.#findEntry(height, index)] : []),
       ...(fundsFirm && firms.includes(Number(fundsFirm)) ? [this.#findFunds(Number(fundsFirm), accountNumber)] : []),
       ...(firm && firmKey ? await this.#startKeySearches(firmKey, [Number(firm)]) : []),

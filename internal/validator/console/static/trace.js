@@ -20,11 +20,19 @@ function listFields(trace) {
   return fields;
 }
 
+/** The trace of each record that has been read. A repeated search has new records. @type {WeakMap<TransferRecord, Field[]>} */
+const traces = new WeakMap();
+
+/** @param {TransferRecord} record */
+export const hasTrace = (record) => traces.has(record);
+
 /** The payee gets no fields. A failure does not hide the record. @type {(record: TransferRecord) => Promise<Field[]>} */
-export async function describeTrace({ firm, id }) {
+export async function describeTrace(record) {
   try {
-    return listFields(await fetchTrace(firm, id));
+    if (!hasTrace(record)) traces.set(record, listFields(await fetchTrace(record.firm, record.id)));
   } catch (error) {
-    return hasCode(error, 'forbidden') ? [] : [['Trace', describeError(error)]];
+    if (!hasCode(error, 'forbidden')) return [['Trace', describeError(error)]];
+    traces.set(record, []);
   }
+  return traces.get(record) ?? [];
 }
