@@ -155,6 +155,12 @@ func (c *stopCheck) listAvailable(remaining []*NodeStatus) (map[protocol.Validat
 			isAvailable[id] = false
 		}
 	}
+	// The inventory may list another firm's validator.
+	for _, status := range c.statuses {
+		if id := status.GetValidatorID(); id != nil && c.isStopped(status.URL) {
+			isAvailable[*id] = false
+		}
+	}
 	return isAvailable, nil
 }
 

@@ -76,6 +76,7 @@ func TestStopDecision(t *testing.T) {
 		{"observer has an unknown validator", func(c *stopCheck) { c.followAlias(nil) }, "observer o would have no healthy validator"},
 		{"last ingress", func(c *stopCheck) { c.statuses[1].Problem, c.statuses[2].Problem = "down", "down" }, "no healthy validator would remain"},
 		{"another firm's validator", func(c *stopCheck) { *c.statuses[2].Diagnosis.Validator = 4 }, "v2 to firm 1, expected one firm"},
+		{"another firm's stopped validator", func(c *stopCheck) { *c.statuses[0].Diagnosis.Validator = 4 }, "25.0% of stake"},
 		{"observer's last validator", func(c *stopCheck) { c.statuses[3].Diagnosis.Observer.Validators[1].Problem = "refused" }, "observer o would have no healthy validator"},
 		{"last observer", func(c *stopCheck) { c.stopped = []*Node{{Host: "o"}} }, "no healthy observer would remain"},
 		{"unhealthy last observer", func(c *stopCheck) { c.stopped, c.statuses[3].Problem = []*Node{{Host: "o"}}, "down" }, ""},

@@ -156,3 +156,21 @@ func (f *fixture) requestWithDelay(example *routeExample, afterAdmission func())
 	defer response.Body.Close()
 	return response.StatusCode
 }
+
+func TestForkedValidatorConfirmsNoOutcomeButServesItsBlocks(t *testing.T) {
+	f := newFixture(t)
+	examples := f.listRouteExamples()
+	f.backend.update(func() { f.backend.state, f.backend.freshness = stateForked, cutOffFreshness })
+	f.commitBlock() // A new head ends the cached diagnosis.
+	for _, example := range examples {
+		if example.gate != gateOnAbsence {
+			continue
+		} else if example.isPublic {
+			expectEqual(t, "status of "+example.target, f.get(example.target+"?allow_stale=true").status, http.StatusOK)
+			continue
+		}
+		f.expectProblem(f.get(example.target), client.CodeUnavailable)
+		expectEqual(t, "mark of "+example.target, f.get(example.target+"?allow_stale=true").header.Get(client.HeaderStale), "60000")
+	}
+	expectEqual(t, "status of a block", f.get("/v1/blocks/1").status, http.StatusOK)
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -47,6 +48,7 @@ type testBackend struct {
 	mutex       sync.Mutex
 	queue       []*protocol.Transaction
 	isGated     bool
+	state       string // of the diagnosis
 	capacityErr error
 	deliveryErr error
 	freshness   Freshness
@@ -124,7 +126,7 @@ func (b *testBackend) ReportVersions() client.Versions {
 func (b *testBackend) Diagnose() (diagnosis client.Diagnosis) {
 	b.update(func() {
 		diagnosis = client.Diagnosis{
-			Validator: new(protocol.ValidatorID(0)), State: "voting", Round: 7, Causes: []string{"firm 1 is unreachable"},
+			Validator: new(protocol.ValidatorID(0)), State: cmp.Or(b.state, "voting"), Round: 7, Causes: []string{"firm 1 is unreachable"},
 			UnreachableFirms: []client.UnreachableFirm{{Firm: 1, Name: "one"}}, Equivocators: []protocol.ValidatorID{2},
 			Resources: []client.Resource{{Name: client.ResourceDisk}, {Name: client.ResourceAgentLimit, Firm: new(protocol.FirmID(3))}},
 		}

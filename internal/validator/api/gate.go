@@ -13,6 +13,9 @@ const (
 	gateNever                       // shows nothing of the ledger's head
 )
 
+// stateForked is a value of wire.Diagnosis.State.
+const stateForked = "forked"
+
 // readFreshness returns the backend's freshness, whose Err is a problem unless the head is known to be the ledger's.
 func readFreshness(backend Backend) Freshness {
 	if !backend.MayShowHead() {
@@ -41,10 +44,15 @@ func (s *Server) updateGate(c *call) {
 }
 
 // checkGate returns an error if the route needs a current registry or an open gate for this caller.
-func (c *call) checkGate(route *route) error {
+func (s *Server) checkGate(route *route, c *call) error {
 	if needsRegistry := !route.isPublic && c.connection.tls != nil && !c.isObserver && !c.isMonitor; needsRegistry {
 		return c.registryErr
-	} else if route.gate == gateAlways {
+	}
+	// After a fork, a stored outcome may be abandoned. The public blocks remain, because they are its proof.
+	if route.gate == gateOnAbsence && !route.isPublic && c.registryErr != nil && s.readDiagnosis().State == stateForked {
+		c.showsHead = true
+	}
+	if c.showsHead {
 		return c.gateErr
 	}
 	return nil

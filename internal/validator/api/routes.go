@@ -168,7 +168,7 @@ func (s *Server) serveRoute(route *route, c *call) error {
 	defer requests.release(1)
 	defer c.releaseStream()
 	defer c.worker.release()
-	if err := c.checkGate(route); err != nil {
+	if err := s.checkGate(route, c); err != nil {
 		return err
 	}
 	if err := s.authenticateCaller(route, c); err != nil {

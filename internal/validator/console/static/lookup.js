@@ -1,5 +1,5 @@
 // Shows every match of a query and what was searched, and repeats the search while its answer can change.
-import { describeError, fetchExponents, fetchReturnedAmount } from './api.js';
+import { describeError, fetchExponents, fetchReturnedAmount, hasCode } from './api.js';
 import { createElement, createField, formatShare, getInputValue, renderChildren } from './dom.js';
 import { formatMoney } from './funds.js';
 import { Source } from './model.js';
@@ -85,7 +85,7 @@ async function describeReturns(payment, exponents) {
     const amount = await fetchReturnedAmount(firm, id);
     return amount === '0' ? [] : [['Returned', formatMoney(amount, transfer.currency, exponents)]];
   } catch (error) {
-    return [['Returned', `unknown. ${describeError(error)}`]];
+    return hasCode(error, 'forbidden') ? [] : [['Returned', `unknown. ${describeError(error)}`]];
   }
 }
 
