@@ -16,5 +16,6 @@
 
 - **Cost.** Handshakes of members have a quarter of the cores, and others an eighth, each at most one core.
 - **Remainder.** A member's first connection from a host since the start competes with strangers, and all of them do behind a load balancer that hides addresses.
-  Accepting and closing TCP connections is not paced.
+  Accepting and closing TCP connections is not paced. No change of the server alone removes the first: in TLS 1.3 it signs before it sees the client's certificate, so until then only the address tells a member from a stranger.
+  A test marks it as `handshake-flood-delays-new-host`.
 - **Tests.** `api/cpu_budget_test.go`.

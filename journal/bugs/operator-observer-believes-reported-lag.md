@@ -9,4 +9,4 @@
 **Test.** `TestNoFalseReportChangesTheObserversFreshness` combines five states with ten reports, in both positions.
 
 **What cannot be fixed.** If no honest validator is current and a faulty one claims a halt, the observer marks its answers and misses a revocation. Its inputs are then those of a real halt, because nothing certifies the absence of a block.
-Requiring every validator to confirm a halt would let one dead validator end all reads in a real one, and refusing access keys in every halt would end them always.
+Requiring every validator to confirm a halt would let one dead validator end all reads in a real one, and refusing access keys in every halt would end them always. A test marks it as `observer-believes-false-halt`.

@@ -158,3 +158,13 @@ func TestRequestsOfOneFirmWaitForItsOwnTurns(t *testing.T) {
 	release()
 	expectEqual(t, "status after the wait", <-statuses, http.StatusOK)
 }
+
+func TestFirstConnectionOfAMemberDoesNotWaitForStrangers(t *testing.T) {
+	f := newFixture(t)
+	// A flood keeps this budget busy.
+	finish := require.Value(f.server.connections.publicHandshakes.startWork(t.Context(), workSource{}))
+	defer finish(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	require.ExpectFailure(t, "handshake-flood-delays-new-host", f.connectTLS(f.secrets.Firms[0].Access).Get(ctx, statusPath, nil, new(any)))
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -86,6 +87,21 @@ func TestNoFalseReportChangesTheObserversFreshness(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFalseHaltDoesNotKeepAnObserverAvailable(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		o := newTestObserver(t,
+			upstreamtest.Validator{GetReport: func() api.Report { return api.Report{Height: 1, HeadAgeMillis: 60_000} }},
+			upstreamtest.Validator{GetReport: func() api.Report { return api.Report{Height: 1, StaleCause: "cut off"} }})
+		o.commitEmptyBlock(t, 0)
+		time.Sleep(time.Minute)
+		if o.GetFreshness().Err == nil {
+			violation = errors.New("the observer accepts access keys on the word of its only current validator")
+		}
+	})
+	require.ExpectFailure(t, "observer-believes-false-halt", violation)
 }
 
 // buildEvidence returns two priorities that name accused, with the signatures of signer.
