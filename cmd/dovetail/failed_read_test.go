@@ -47,3 +47,18 @@ func TestReceiptIsConfirmedByTheValidatorThatHasItsBlock(t *testing.T) {
 	})()
 	f.expect("verify receipt DIR/receipt.json --node "+f.url+" --node "+currentURL, 0)
 }
+
+func TestNewBatchNeedsNoArchivedBlock(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithoutEncryption(t)
+	f.expect("transfer send"+testPaymentFlags, 0)
+	defer f.startProxy(func(writer http.ResponseWriter, request *http.Request, _ []*protocol.Transaction) bool {
+		isHistory := strings.HasPrefix(request.URL.Path, "/v1/blocks/") || strings.HasSuffix(request.URL.Path, "/feed")
+		if isHistory {
+			writer.WriteHeader(http.StatusBadGateway)
+		}
+		return !isHistory
+	})()
+	f.writePaymentFile(minorHeader + "F0-1,F1-1,USD,5,\n")
+	f.expect(sendJanuary, 0)
+}

@@ -73,8 +73,12 @@ func (o *sendOptions) newRun(command *cobra.Command, file *paymentcsv.File) (run
 	if err != nil {
 		return nil, err
 	}
-	if options.Client.Network == (protocol.Network{}) {
-		return nil, errors.New("--genesis or --devnet is required to look up earlier payments")
+	genesis, err := o.connection.ReadGenesis()
+	if err != nil {
+		return nil, fmt.Errorf("look up earlier payments: %w", err)
+	}
+	if genesis.State != nil {
+		options.FirstVersion = &genesis.State.ProtocolVersion
 	}
 	options.Client.Expiry = o.expiry
 	if options.Keyring, err = o.encryption.readKeyring(&o.connection, options.Client.Network, firm); err != nil {

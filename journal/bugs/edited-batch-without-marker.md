@@ -33,4 +33,18 @@ Since no search can close those two cases, it is deleted. On a network whose blo
 **Limit.** The command of ec07d0b is no longer supported, and nothing finds its batch on a network that began at version 3 or later. A first run reads one block, which may be archived; the flag skips that.
 The code that let this release run beside ec07d0b went too: rows without a marker through its validator, single lookups, and the connector's `PDNG` in place of `RJCT` before version 3.
 
-**Tests.** `TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain`, `TestFirstRunOnALaterNetworkReadsNoMovements`, `TestEditedRowOfAnUnmarkedBatchIsFoundBehindManyPayments`.
+**Tests.** `TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain`, `TestFirstRunOnALaterNetworkNeedsNoHistory`, `TestEditedRowOfAnUnmarkedBatchIsFoundBehindManyPayments`.
+
+## A short search returns
+
+Release 0.4 found such a batch on a later network, and 0.5 paid it again. A model's comparison of their promises found that.
+
+**Tried: refusing unless the network shows that 0.2 never paid on it.** No network shows that. The `transfer send` of ec07d0b, given the public genesis, paid a batch on new networks of versions 3, 4, 5 and 6. That rule would therefore refuse every firm's every new file without `id`.
+
+**Fix.** A first run reads the firm's latest movements, in growing ranges of blocks, until one has over 20,000 or is archived. That covers the usual accident, a correction on the same day.
+A failed read is reported and refuses nothing, because an outage of history must not stop every new file for an unsupported release.
+
+**Cost.** About 13 requests and up to some 40,000 debits before a first run. **Test.** `TestRecentUnmarkedBatchIsFoundOnALaterNetwork`.
+
+**Open.** A batch beyond that search, or still in flight (`TestOldUnmarkedBatchIsFoundOnALaterNetwork`, expected to fail).
+A new batch name also pays a file again. That is how a firm repeats a payroll, and a name that differs only in its spelling is refused.

@@ -39,8 +39,8 @@ func (r *Run) checkRemovedRows(ctx context.Context, record batchRecord, alternat
 	if len(lines) > 0 {
 		cause = fmt.Sprintf("an unpaid row (lines %s) may be that payment with another account, amount, unit or id", formatLines(lines))
 	}
-	return fmt.Errorf("batch %q already paid %s, which no row matches any more: %s. Restore the paid row, or use a new --batch name for a file that has only new payments",
-		r.file.BatchName, describeEntry(paid), cause)
+	return fmt.Errorf("batch %q %s, which no row matches any more: %s. Restore the paid row, or use a new --batch name for a file that has only new payments",
+		r.file.BatchName, describeEffect(paid), cause)
 }
 
 // checkRowCount refuses a file with fewer rows than the last run had, because it may be cut off at the end of a line.

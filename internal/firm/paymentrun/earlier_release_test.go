@@ -94,7 +94,34 @@ func TestUnmarkedBatchWhoseEveryRowIsEditedIsNotPaidAgain(t *testing.T) {
 	})
 }
 
-func TestFirstRunOnALaterNetworkReadsNoMovements(t *testing.T) {
+// The command of release 0.2 can pay on a network of any protocol version.
+func TestRecentUnmarkedBatchIsFoundOnALaterNetwork(t *testing.T) {
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		m := newMachine(t, c)
+		m.sendOtherPayments()
+		time.Sleep(40 * nodetest.RoundInterval)
+		m.send(readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer)
+		time.Sleep(40 * nodetest.RoundInterval)
+		m.expectError("suppliers", testHeader+"F0-1,F0-7,USD,200\n", "already paid 1.00 USD")
+		m.expectError("new suppliers", testHeader+"F0-1,F0-7,USD,200\n", "")
+	})
+}
+
+func TestOldUnmarkedBatchIsFoundOnALaterNetwork(t *testing.T) {
+	var violation error
+	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+		m := newMachine(t, c)
+		m.send(readBatch(testHeader + "F0-1,F0-7,USD,100\n").Rows[0].Transfer)
+		time.Sleep(40 * nodetest.RoundInterval)
+		m.sendOtherPayments()
+		if _, err := m.payFile(t.Context(), "suppliers", testHeader+"F0-1,F0-7,USD,200\n"); err == nil {
+			violation = errors.New("the edited row was paid again")
+		}
+	})
+	require.ExpectFailure(t, "edited-batch-without-marker", violation)
+}
+
+func TestFirstRunOnALaterNetworkNeedsNoHistory(t *testing.T) {
 	nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
 		m := newMachine(t, c)
 		m.options.Client.ReadAttempts = 1

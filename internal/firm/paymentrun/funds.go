@@ -67,7 +67,7 @@ func (r *Run) checkSuspension(ctx context.Context) error {
 
 // findUnpayableRow returns the zero LineError if account can pay all of rows.
 func findUnpayableRow(account *client.Account, rows []*paymentcsv.Row) (lineError paymentcsv.LineError) {
-	available := new(big.Int).Add(big.NewInt(int64(account.Balance)), big.NewInt(int64(account.CreditLimit)))
+	available := new(big.Int).Add(big.NewInt(int64(account.GetAvailable())), big.NewInt(int64(account.CreditLimit)))
 	totals := make(money.Totals)
 	for _, row := range rows {
 		if row.Transfer.Currency != account.Currency {
@@ -79,7 +79,7 @@ func findUnpayableRow(account *client.Account, rows []*paymentcsv.Row) (lineErro
 		}
 	}
 	if lineError.Line != 0 {
-		lineError.Message = fmt.Sprintf("%s: the unpaid rows debit %s from %s, whose balance and credit limit cover %s", protocol.ResultInsufficientFunds,
+		lineError.Message = fmt.Sprintf("%s: the unpaid rows debit %s from %s, whose unreserved balance and credit limit cover %s", protocol.ResultInsufficientFunds,
 			money.FormatMoney(totals[account.Currency], account.Currency), account.ID, money.FormatMoney(available, account.Currency))
 	}
 	return lineError

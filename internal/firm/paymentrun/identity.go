@@ -93,8 +93,8 @@ func (r *Run) checkDates() error {
 		isPaidEarly := paid.getTime().Add(tolerance).Before(row.Date.GetEarliestReading())
 		if isPaidEarly || earlierDays != nil && !row.Date.IsAmong(earlierDays) {
 			lineErrors = append(lineErrors, paymentcsv.LineError{Line: row.Line, Message: fmt.Sprintf(
-				"the row is dated %.40q, but its ID already paid %s, on %s and for another date. %s",
-				row.Date.Text, describeEntry(paid), paid.getTime().Format(time.DateOnly), newBatchAdvice)})
+				"the row is dated %.40q, but its ID %s, on %s and for another date. %s",
+				row.Date.Text, describeEffect(paid), paid.getTime().Format(time.DateOnly), newBatchAdvice)})
 		}
 	}
 	return lineErrors.Truncate()

@@ -2,6 +2,7 @@ package paymentrun
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -135,8 +136,10 @@ func (r *Run) hasUnrecordedRow(record batchRecord) bool {
 	})
 }
 
-// waitForLedgerTime returns once the ledger's time is after deadline.
+// waitForLedgerTime returns once the ledger's time is after deadline. It fails if that is stallMargin late.
 func (r *Run) waitForLedgerTime(ctx context.Context, deadline time.Time) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, deadline.Sub(r.ledgerTime)+stallMargin, errors.New("ledger time does not advance; 'dovetail status' says why"))
+	defer cancel()
 	fmt.Fprintf(r.options.Progress, "Rows of an earlier run may be in flight, and the file may have changed since. Waiting until they expire, at ledger time %s.\n",
 		deadline.Format(time.TimeOnly))
 	for {
@@ -146,7 +149,7 @@ func (r *Run) waitForLedgerTime(ctx context.Context, deadline time.Time) error {
 		}
 		select {
 		case <-ctx.Done():
-			return &UnknownStateError{fmt.Errorf("wait for the rows of an earlier run to expire: %w", ctx.Err())}
+			return &UnknownStateError{fmt.Errorf("wait for the rows of an earlier run to expire: %w", context.Cause(ctx))}
 		case <-time.After(ledgerPollInterval):
 		}
 	}

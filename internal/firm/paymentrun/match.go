@@ -61,7 +61,7 @@ func (r *Run) matchRows(ctx context.Context) ([]slot, error) {
 		for index := 0; index < len(rows) && len(mismatches) < paymentcsv.MaxLineErrors; index++ {
 			if last := entries[index]; last.isSettled() && !remittance.HasEqualContent(last.transfer, &rows[index].Transfer) {
 				mismatches = append(mismatches, paymentcsv.LineError{Line: rows[index].Line, Message: fmt.Sprintf(
-					"id_conflict: the row's id already paid %s; restore the row, or give a new payment a new id", describeEntry(last))})
+					"id_conflict: the row's id %s; restore the row, or give a new payment a new id", describeEffect(last))})
 			}
 		}
 		return slots, mismatches.Truncate()
@@ -163,8 +163,17 @@ func (r *Run) describeMismatch(row *paymentcsv.Row, paid *entry) paymentcsv.Line
 		remedy = "if the earlier run sent no references, pass --ignore-column with the name of the reference column"
 	}
 	return paymentcsv.LineError{Line: row.Line, Message: fmt.Sprintf(
-		"batch %q already paid %s, which no row matches any more; this row has those accounts and that amount, and reference %.60q; %s",
-		r.file.BatchName, describeEntry(paid), row.Transfer.Reference, remedy)}
+		"batch %q %s, which no row matches any more; this row has those accounts and that amount, and reference %.60q; %s",
+		r.file.BatchName, describeEffect(paid), row.Transfer.Reference, remedy)}
+}
+
+// describeEffect returns a predicate for the ID of an entry that is no rejection.
+func describeEffect(e *entry) string {
+	if e.result == protocol.ResultSettled {
+		return "already paid " + describeEntry(e)
+	}
+	return fmt.Sprintf("already has a transfer of kind %s and result %s ('dovetail transfer get %s' shows whether it has moved money since) for %s",
+		e.transfer.Kind, e.result, e.transfer.ID, describeEntry(e))
 }
 
 func describeEntry(e *entry) string {

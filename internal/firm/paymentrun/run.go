@@ -38,6 +38,8 @@ type Options struct {
 	HasEarlierRunEnded bool
 	// AreUnmarkedBatchesClosed is the user's statement that the file continues no batch that a release without markers has run.
 	AreUnmarkedBatchesClosed bool
+	// FirstVersion is that of the genesis, or nil if the caller has only its public copy.
+	FirstVersion *protocol.Version
 	// IsDryRun makes Prepare return without waiting or writing the record.
 	IsDryRun bool
 	Progress io.Writer

@@ -25,18 +25,22 @@ type feedSearch struct {
 	rejectedIDs map[protocol.TransferID]protocol.TransferID
 }
 
+func (r *Run) newFeedSearch(maxEntries int) *feedSearch {
+	return &feedSearch{
+		run: r, maxEntries: maxEntries, matchedIDs: make(map[protocol.TransferID]bool),
+		debits: make(map[protocol.TransferID]*entry), rejectedIDs: make(map[protocol.TransferID]protocol.TransferID),
+	}
+}
+
 // findUnmatchedPayment returns a settled payment of the batch that belongs to no row, or nil. A row whose account or amount
 // was edited has another ID, so only the feed shows its earlier payment. If the ledger shows a run that record does not cover,
 // the search reads every block in which that run can have paid, or fails.
 func (r *Run) findUnmatchedPayment(ctx context.Context, record batchRecord) (*entry, error) {
 	hasUnrecordedRun := r.hasUnrecordedVersion() && !r.hasEveryMarkedRow() || len(r.markers) == 0 && r.hasUnrecordedRow(record)
 	if !hasUnrecordedRun {
-		return nil, r.checkUnmarkedBatch(ctx, record)
+		return r.findUnmarkedPayment(ctx, record)
 	}
-	search := feedSearch{
-		run: r, maxEntries: maxSearchedEntries, matchedIDs: make(map[protocol.TransferID]bool),
-		debits: make(map[protocol.TransferID]*entry), rejectedIDs: make(map[protocol.TransferID]protocol.TransferID),
-	}
+	search := r.newFeedSearch(maxSearchedEntries)
 	// knownCount counts the rows that the last version had too: the paid ones, and those that its runs got rejected.
 	earlierRowCount, knownCount, recentMarkers := len(r.file.Rows), 0, r.listRecentMarkers()
 	for _, rowSlot := range r.slots {

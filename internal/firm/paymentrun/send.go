@@ -66,6 +66,15 @@ type lane struct {
 	window, inFlightCount int
 }
 
+// adjustWindow takes the duration of a request. One that waits for no backlog takes up to two rounds.
+func (l *lane) adjustWindow(duration, roundInterval time.Duration) {
+	if duration < max(client.DefaultAttemptTimeout, 5*roundInterval/2) {
+		l.window = min(l.window+2, maxWindow)
+	} else {
+		l.window = max(l.window-1, minWindow)
+	}
+}
+
 // openLanes returns one lane for each validator, but no more than the unsent rows fill, and at most maxLanes. The caller closes their clients.
 func (r *Run) openLanes() (lanes []*lane, err error) {
 	config, urls := r.options.Client, r.options.Client.URLs
@@ -87,6 +96,10 @@ func (r *Run) openLanes() (lanes []*lane, err error) {
 // sendRows sends the unsent rows. After a chunk fails, it starts no other and waits for those in flight.
 func (r *Run) sendRows(ctx context.Context, runLease *lease, lanes []*lane) (err error) {
 	unsent := r.unsent
+	roundInterval, err := r.reader.GetRoundInterval(ctx)
+	if err != nil {
+		return err
+	}
 	type completion struct {
 		lane     *lane
 		duration time.Duration
@@ -120,11 +133,7 @@ func (r *Run) sendRows(ctx context.Context, runLease *lease, lanes []*lane) (err
 			l := completed.lane
 			l.inFlightCount--
 			err = cmp.Or(err, completed.err, ctx.Err())
-			if completed.duration < client.DefaultAttemptTimeout {
-				l.window = min(l.window+2, maxWindow)
-			} else {
-				l.window = max(l.window-1, minWindow)
-			}
+			l.adjustWindow(completed.duration, roundInterval)
 		case <-ticker.C:
 			count := decidedCount.Load()
 			fmt.Fprintf(r.options.Progress, "%d of %d rows decided (%d%%) after %s\n", count, rowCount, 100*count/rowCount, time.Since(startTime).Round(time.Second))

@@ -4,15 +4,45 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-// checkUnmarkedBatch refuses a file without an id column that shows no earlier run, if the network is older than markers. Such a
-// run may have paid its rows with other accounts or amounts, or may still pay them, and no read of the ledger rules that out.
-func (r *Run) checkUnmarkedBatch(ctx context.Context, record batchRecord) error {
+const (
+	// maxRecentMovements bounds each range of the search before a first run.
+	maxRecentMovements = 20_000
+	// firstRangeBlocks is the length of the latest range. Each earlier one is twice as long.
+	firstRangeBlocks = 16
+)
+
+// findUnmarkedPayment takes a file without an id column that may show no earlier run. A release without markers may still have paid
+// its rows with other accounts or amounts.
+func (r *Run) findUnmarkedPayment(ctx context.Context, record batchRecord) (*entry, error) {
 	if r.options.AreUnmarkedBatchesClosed || len(r.markers) > 0 || len(record.ids) > 0 {
-		return nil
+		return nil, nil
 	}
+	if err := r.checkFirstVersion(ctx); err != nil {
+		return nil, err
+	}
+	// That release is not supported on a later network, so history that is archived or unreadable refuses no file.
+	search, recentContext := r.newFeedSearch(maxRecentMovements), client.WithRecentOnly(ctx)
+	for endHeight, length := r.reader.MinHeight()+1, uint64(firstRangeBlocks); endHeight > 1 && len(search.debits) < maxRecentMovements; length *= 2 {
+		startHeight := endHeight - min(length, endHeight-1)
+		isComplete, err := readPages(recentContext, search.readDebits, startHeight, endHeight, search.maxEntries)
+		if err != nil && client.GetCode(err) != client.CodeArchived {
+			fmt.Fprintf(r.options.Progress, "A run of batch %q by release 0.2 or earlier was not ruled out: %v\n", r.file.BatchName, err)
+		}
+		if !isComplete {
+			break
+		}
+		endHeight = startHeight
+	}
+	paid, _ := search.findPayment(0)
+	return paid, nil
+}
+
+// checkFirstVersion refuses a network that is older than markers, where no read of the ledger rules out a run without one.
+func (r *Run) checkFirstVersion(ctx context.Context) error {
 	const advice = "If the batch is new, confirm with --unmarked-batches-closed. Otherwise pass that run's --batch-dir, or put only its unpaid rows in a new batch"
 	version, err := r.readFirstVersion(ctx)
 	if err != nil {
@@ -25,8 +55,11 @@ func (r *Run) checkUnmarkedBatch(ctx context.Context, record batchRecord) error 
 		"an edited row of this file would be paid again, because it has no id. %s", version, r.file.BatchName, advice)
 }
 
-// readFirstVersion returns the protocol version of the genesis, which its public copy lacks.
+// readFirstVersion returns the protocol version of the genesis.
 func (r *Run) readFirstVersion(ctx context.Context) (protocol.Version, error) {
+	if r.options.FirstVersion != nil {
+		return *r.options.FirstVersion, nil
+	}
 	status, err := r.reader.GetStatus(ctx)
 	if err != nil {
 		return protocol.Version{}, err
