@@ -144,17 +144,22 @@ func (o *sendOptions) sendFile(command *cobra.Command) error {
 		defer resultsFile.Close()
 		output = resultsFile
 	}
+	writeRows, writtenCount := file.WriteResults, 0
+	if cli.IsJSON(command) {
+		writeRows = file.WriteJSONResults
+	}
+	writeResults := func(rowCount int) {
+		if err == nil && rowCount > writtenCount {
+			err, writtenCount = writeRows(output, results[:rowCount], writtenCount), rowCount
+		}
+	}
 	if !o.isDryRun {
 		secondSignal, release := cli.CatchSecondSignal()
 		defer release()
-		run.ProofCancellation = secondSignal
-		results, sendErr = run.Results, run.Send(ctx)
+		run.ProofCancellation, run.OnFinalResults, results = secondSignal, writeResults, run.Results
+		sendErr = run.Send(ctx)
 	}
-	if cli.IsJSON(command) {
-		err = file.WriteJSONResults(output, results)
-	} else {
-		err = file.WriteResults(output, results)
-	}
+	writeResults(len(results))
 	summary := summarizeResults(file.Rows, results)
 	if resultsFile != nil {
 		err = cmp.Or(err, resultsFile.Close(), cli.Print(command, summary, summary.writeText))

@@ -19,7 +19,7 @@ func TestTotalOmitsRowsOfAnUnknownRun(t *testing.T) {
 	summary := summarizeResults(file.Rows, results)
 	var output strings.Builder
 	require.NoError(t, json.NewEncoder(&output).Encode(summary))
-	require.NoError(t, file.WriteJSONResults(&output, results))
+	require.NoError(t, file.WriteJSONResults(&output, results, 0))
 	require.NoError(t, summary.getExitError(nil))
 	summary.writeText(&output)
 	for _, expected := range []string{

@@ -25,7 +25,7 @@ writing began within 2 s of the signal, but its 1.1 GB take about 14 s of CPU ti
 **Open.** Each has a test that is expected to fail.
 - `files-interrupted-large-run-loses-results`: every result is written after the signal (`TestLargestInterruptedRunWritesItsResultsWithinTheStopTimeout`, which counts the lines of a small file and scales them by the measured rate).
 - `files-interrupted-run-total-too-low`: proofs are read only at the end, so healthy validators can need longer than the limit. On four cores 59,018 of 129,674 settled rows were `unknown` (`TestInterruptedRunCountsAllOfItsPayments`).
-  A longer limit lost the results, as described above. Reading each proof when its outcome arrives has not been tried.
+  A longer limit lost the results, as described above. Both are now [narrower](files-interrupted-run-total-too-low.md).
 
 **Cost.** One lookup at the end of a run, and with UUIDs or after an overlap one proof for each transaction that has a row without an encrypted reference, or about ten where the other run took rows. A rerun whose rows were all paid meanwhile by the interrupted run exits with 6, not 0. A row expires up to 1 s earlier. Two runs still both count a transaction if they sign equal rows within a second and their markers' positions give one remainder of 1,000, which markers that are under 1,000 entries apart in one block do not.
 

@@ -231,7 +231,7 @@ func TestResultsRepeatOtherColumnsAsText(t *testing.T) {
 	results := []Result{{Status: client.StatusSettled, Position: protocol.Position{Height: 3}, IsEarlier: true}}
 	expected := "line,id,debit_account,credit_account,currency,amount,status,code,height,index,detail,run,reference,Name,input_Code\n" +
 		"2," + sampleUUID + "," + rowStart + "5,settled,,3,0,,earlier,'-1,'=A1,\n"
-	if err := file.WriteResults(&output, results); err != nil || output.String() != expected {
+	if err := file.WriteResults(&output, results, 0); err != nil || output.String() != expected {
 		t.Errorf("results are %q, %v, expected %q", output.String(), err, expected)
 	}
 }

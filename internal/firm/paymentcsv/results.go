@@ -60,11 +60,11 @@ func (f *File) listResultColumns() []string {
 	return names
 }
 
-// writeParts formats consecutive parts of rowCount rows on all cores, and writes them in order.
-func writeParts(output io.Writer, rowCount int, formatPart func(buffer *bytes.Buffer, start, end int)) error {
+// writeParts formats consecutive parts of the rows from startIndex up to rowCount on all cores, and writes them in order.
+func writeParts(output io.Writer, startIndex, rowCount int, formatPart func(buffer *bytes.Buffer, start, end int)) error {
 	const rowsPerPart, partsPerPass = 1024, 32
 	buffers := make([]bytes.Buffer, partsPerPass)
-	for passStart := 0; passStart < rowCount; passStart += partsPerPass * rowsPerPart {
+	for passStart := startIndex; passStart < rowCount; passStart += partsPerPass * rowsPerPart {
 		parallel.Run(partsPerPass, func(part int) {
 			start := min(passStart+part*rowsPerPart, rowCount)
 			formatPart(&buffers[part], start, min(start+rowsPerPart, rowCount))
@@ -78,12 +78,15 @@ func writeParts(output io.Writer, rowCount int, formatPart func(buffer *bytes.Bu
 	return nil
 }
 
-// WriteResults writes a header and one CSV row for each element of results, which is parallel to Rows.
-func (f *File) WriteResults(output io.Writer, results []Result) error {
-	if err := csv.NewWriter(output).WriteAll([][]string{appendEscaped(nil, f.listResultColumns()...)}); err != nil {
-		return err
+// WriteResults writes one CSV row for each element of results from startIndex on, and before the first a header. results is parallel
+// to the start of Rows.
+func (f *File) WriteResults(output io.Writer, results []Result, startIndex int) error {
+	if startIndex == 0 {
+		if err := csv.NewWriter(output).WriteAll([][]string{appendEscaped(nil, f.listResultColumns()...)}); err != nil {
+			return err
+		}
 	}
-	return writeParts(output, len(results), func(buffer *bytes.Buffer, start, end int) {
+	return writeParts(output, startIndex, len(results), func(buffer *bytes.Buffer, start, end int) {
 		writer := csv.NewWriter(buffer)
 		defer writer.Flush()
 		var cells []string
@@ -111,9 +114,9 @@ func appendEscaped(cells []string, texts ...string) []string {
 }
 
 // WriteJSONResults is WriteResults with one JSON object on each line.
-func (f *File) WriteJSONResults(output io.Writer, results []Result) error {
+func (f *File) WriteJSONResults(output io.Writer, results []Result, startIndex int) error {
 	names := f.listResultColumns()[len(resultColumns):]
-	return writeParts(output, len(results), func(buffer *bytes.Buffer, start, end int) {
+	return writeParts(output, startIndex, len(results), func(buffer *bytes.Buffer, start, end int) {
 		encoder, columns := json.NewEncoder(buffer), make(map[string]string, len(names))
 		for index := start; index < end; index++ {
 			row := &f.Rows[index]

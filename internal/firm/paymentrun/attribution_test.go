@@ -246,7 +246,7 @@ func TestInterruptedRunCountsAllOfItsPayments(t *testing.T) {
 		ctx, interrupt := context.WithCancel(t.Context())
 		defer interrupt()
 		m, text := newMachine(t, c), []byte("id,"+testHeader)
-		m.options.Client.HTTPClient = &http.Client{Transport: proofInterrupter{m, interrupt, attributionGracePeriod * 9 / 10}}
+		m.options.Client.HTTPClient = &http.Client{Transport: proofInterrupter{m, func() { time.AfterFunc(time.Millisecond, interrupt) }, attributionGracePeriod * 9 / 10}}
 		for index := range 2*concurrentLookups*protocol.MaxTransactionTransfers + 1 {
 			text = fmt.Appendf(text, "%032d,F0-1,F0-7,USD,1\n", index+1)
 		}
@@ -264,6 +264,49 @@ func TestInterruptedRunCountsAllOfItsPayments(t *testing.T) {
 		}
 	})
 	require.ExpectFailure(t, "files-interrupted-run-total-too-low", violation)
+}
+
+func TestResultsAreFinalWhileLaterRowsAreInFlight(t *testing.T) {
+	for name, rowFormat := range map[string]string{"UUIDs": "%032d,F0-1,F0-7,USD,1\n", "keys": "key%d,F0-1,F0-7,USD,1\n"} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, 1, nil, func(t *testing.T, c *nodetest.Cluster) {
+				m, text := newMachine(t, c), []byte("id,"+testHeader)
+				for index := range rowsPerRequest + 1 {
+					text = fmt.Appendf(text, rowFormat, index+1)
+				}
+				// The last row's request hangs, and each proof takes too long for an interrupted run.
+				m.options.Client.HTTPClient = &http.Client{Transport: lastRowBlocker{proofInterrupter{m, func() {}, 2 * attributionGracePeriod}, m}}
+				run := require.Value(New(readBatch(string(text)), m.options))
+				defer run.Close()
+				require.NoError(t, run.Prepare(t.Context()))
+				var finalResults []paymentcsv.Result
+				run.OnFinalResults = func(rowCount int) { finalResults = slices.Clone(run.Results[:rowCount]) }
+				ctx, cancel := context.WithTimeout(t.Context(), testExpiry*3/4)
+				defer cancel()
+				_ = run.Send(ctx)
+				isOpen := func(result paymentcsv.Result) bool {
+					return result.Status != client.StatusSettled || result.IsRunUnknown
+				}
+				if !slices.Equal(finalResults, run.Results[:rowsPerRequest]) || slices.ContainsFunc(finalResults, isOpen) {
+					t.Errorf("%d results were reported, and the first is now %+v, expected %d settled by this run", len(finalResults), run.Results[0], rowsPerRequest)
+				}
+			})
+		})
+	}
+}
+
+// lastRowBlocker holds each small submission that follows the marker.
+type lastRowBlocker struct {
+	http.RoundTripper
+	machine *machine
+}
+
+func (b lastRowBlocker) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == "/v1/transactions" && request.ContentLength < 1000 && b.machine.submissionCount.Load() > 0 {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return b.RoundTripper.RoundTrip(request)
 }
 
 // A container runtime sends SIGKILL 10 s after SIGTERM by default, and the results must be written before that.

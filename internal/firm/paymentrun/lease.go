@@ -31,8 +31,6 @@ type lease struct {
 	ledgerLead time.Duration
 	// isShared reports that another run of the file has certified a marker since Prepare.
 	isShared bool
-	// earlierMarkerCount is the number of markers that Prepare found.
-	earlierMarkerCount int
 }
 
 func (r *Run) newLease(signer *client.Client) *lease {
@@ -48,7 +46,7 @@ func (r *Run) newLease(signer *client.Client) *lease {
 	if len(content.Days) > maxMarkerDays {
 		content.Days = nil
 	}
-	return &lease{run: r, signer: signer, content: content, earlierMarkerCount: len(r.markers)}
+	return &lease{run: r, signer: signer, content: content}
 }
 
 // renewIfDue leaves the next rows at least half of their expiry.
@@ -60,7 +58,7 @@ func (l *lease) renewIfDue(ctx context.Context) error {
 }
 
 // computeRowExpiry returns the expiry of the next rows. Its milliseconds follow from the marker's position,
-// so that two runs that sign equal rows at once get different signatures, by which attributeRows tells them apart.
+// so that two runs that sign equal rows at once get different signatures, by which attribution tells them apart.
 func (l *lease) computeRowExpiry() protocol.Time {
 	const maxModulus, heightStep = 1000, 101
 	modulus := protocol.Time(min(max(l.content.Expiry.Milliseconds()/10, 1), maxModulus))

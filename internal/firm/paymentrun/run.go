@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -49,6 +48,8 @@ type Options struct {
 type Run struct {
 	// ProofCancellation, once closed, ends Send's wait for the proofs that show which run paid a row. It may be nil.
 	ProofCancellation <-chan struct{}
+	// OnFinalResults, unless nil, is called during Send with the number of leading Results that no longer change. It delays no payment.
+	OnFinalResults func(rowCount int)
 	// Results is parallel to the file's rows. After Prepare, the rows to send are pending.
 	Results []paymentcsv.Result
 
@@ -62,9 +63,8 @@ type Run struct {
 	slots []slot
 	// unsent has the indexes of the rows to send.
 	unsent []int
-	// signed has the transactions of Send.
-	signed      []signedRows
-	signedMutex sync.Mutex
+	// attribution is set during Send.
+	attribution *attribution
 	// digest is as in runState. fileDigest and referenceDigest are as in marker.
 	digest, fileDigest, referenceDigest protocol.Hash
 	// idsDigest identifies a file without a batch name.
@@ -322,7 +322,11 @@ func (r *Run) Send(ctx context.Context) error {
 	runLease := r.newLease(lanes[0].signer)
 	switch {
 	case r.hasRowsToSend():
+		r.attribution = r.startAttribution(ctx, runLease.content.RunID)
 		err = r.sendMarkerAndRows(ctx, runLease, lanes)
+		if err := r.attribution.finish(); err != nil {
+			fmt.Fprintf(r.options.Progress, "The run ended before the validators showed which run sent some rows, so their run is unknown, and the total omits them: %v\n", err)
+		}
 	case r.isChanged():
 		// The marker stops a suspended run of the earlier version, which may have a row that this file lacks.
 		if err := runLease.renew(ctx); err != nil {
@@ -339,9 +343,6 @@ func (r *Run) Send(ctx context.Context) error {
 			state.Height = max(state.Height, l.signer.MinHeight())
 		}
 		_ = r.writeRunState(state) // without it, the next run of a changed file waits for this run's expiry
-	}
-	if err := runLease.attributeRows(ctx); err != nil {
-		fmt.Fprintf(r.options.Progress, "The run ended before the validators showed which run sent some rows, so their run is unknown, and the total omits them: %v\n", err)
 	}
 	if err == nil && slices.ContainsFunc(r.Results, isPending) {
 		return ErrRetryInFlight

@@ -17,6 +17,8 @@ import (
 
 const (
 	rowsPerRequest = 4096
+	// minRowsPerRequest is below the number of the largest rows that fill a request.
+	minRowsPerRequest = client.MaxRequestBytes / 4 / protocol.MaxReferenceBytes
 	// A lane's window is its number of requests in flight. It triples in each round in which the ledger keeps up, and shrinks
 	// otherwise, so that rows are not signed long before a block can hold them. Its maximum leaves a quarter of
 	// the transfers that may wait at one validator to the firm's other clients.
@@ -151,17 +153,17 @@ func (r *Run) sendChunk(ctx context.Context, signer *client.Client, deadline pro
 		}
 	}
 	var transactions []*protocol.Transaction
+	var signed []signedRows
 	unsigned := indexes
 	for _, packed := range packTransfers(transfers) {
 		transaction, err := signer.SignWithDeadline(deadline, packed...)
 		if err != nil {
 			return err
 		}
-		r.signedMutex.Lock()
-		r.signed = append(r.signed, signedRows{transaction.Signature, unsigned[:len(packed)]})
-		r.signedMutex.Unlock()
+		signed = append(signed, signedRows{transaction.Signature, unsigned[:len(packed)]})
 		transactions, unsigned = append(transactions, transaction), unsigned[len(packed):]
 	}
+	defer func() { r.attribution.completions <- signed }()
 	ctx, cancel := context.WithTimeout(ctx, r.options.Client.Expiry+stallMargin)
 	defer cancel()
 	outcomes, err := signer.Submit(ctx, transactions, func(outcome client.Outcome) {
