@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"syscall"
 
 	"github.com/dovetail-clearing/dovetail/internal/inputfile"
@@ -25,8 +25,11 @@ const formatVersion = 1
 
 var errTokenURI = errors.New("expected a file, not a PKCS #11 URI: only a firm's Ed25519 keys can be in an HSM")
 
-// IsTokenURI reports whether location is a PKCS #11 URI instead of a path.
-func IsTokenURI(location string) bool { return strings.HasPrefix(strings.ToLower(location), "pkcs11:") }
+var tokenURIPattern = regexp.MustCompile(`(?i)^[^\pL\d/.]*pkcs11:|[?&;](?:module-path|pin-value|pin-source)=`)
+
+// IsTokenURI reports whether location is meant as a PKCS #11 URI instead of a path. It may be malformed: taking one for a path
+// would create an extractable key, with the PIN in its name.
+func IsTokenURI(location string) bool { return tokenURIPattern.MatchString(location) }
 
 // CreateFile durably creates path with data, and any missing parent directory. It never replaces a
 // file: if path exists, the error matches fs.ErrExist. An interruption leaves path absent or complete.

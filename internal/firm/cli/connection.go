@@ -117,7 +117,17 @@ func (c *Connection) ReadSigner(firm protocol.FirmID, role protocol.KeyRole) (cr
 	if path == "" {
 		return nil, MarkNoEffect(fmt.Errorf("--key is required: the file or pkcs11: URI of firm %d's %s key", firm, role))
 	}
-	return signers.Open(path)
+	return c.openSigner(path)
+}
+
+// openSigner stops waiting for a token at a signal, or after --timeout.
+func (c *Connection) openSigner(location string) (crypto.Signer, error) {
+	if c.command == nil {
+		return signers.Open(location)
+	}
+	ctx, cancel := c.NewContext(c.command)
+	defer cancel()
+	return signers.OpenContext(ctx, location)
 }
 
 // BuildConfig returns the configuration of a client that does not sign. A read gives up after two
@@ -136,7 +146,7 @@ func (c *Connection) BuildConfig() (config client.Config, err error) {
 		config.Network = genesis.Hash()
 	}
 	if c.AccessKeyFile != "" {
-		if config.AccessKey, err = signers.Open(c.AccessKeyFile); err != nil {
+		if config.AccessKey, err = c.openSigner(c.AccessKeyFile); err != nil {
 			return config, fmt.Errorf("--access-key: %w", err)
 		}
 	}

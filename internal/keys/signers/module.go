@@ -23,9 +23,6 @@ const (
 	exclusiveWeight = math.MaxInt64
 )
 
-// ErrPINRejected reports a login that must not be repeated, because that could lock the token.
-var ErrPINRejected = errors.New("the PIN is not accepted")
-
 // library has the functions of pkcs11.Ctx that this package calls.
 type library interface {
 	Initialize(...pkcs11.InitializeOption) error
@@ -36,6 +33,7 @@ type library interface {
 	GetTokenInfo(slot uint) (pkcs11.TokenInfo, error)
 	OpenSession(slot, flags uint) (pkcs11.SessionHandle, error)
 	CloseSession(pkcs11.SessionHandle) error
+	GetSessionInfo(pkcs11.SessionHandle) (pkcs11.SessionInfo, error)
 	Login(session pkcs11.SessionHandle, userType uint, pin string) error
 	FindObjectsInit(pkcs11.SessionHandle, []*pkcs11.Attribute) error
 	FindObjects(session pkcs11.SessionHandle, maxCount int) ([]pkcs11.ObjectHandle, bool, error)
@@ -57,11 +55,8 @@ type module struct {
 	resetTime         time.Time
 	initializationErr error
 
-	loginMutex     sync.Mutex
-	rejectedLogins map[credential]error
+	logins *loginGuard
 }
-
-type credential struct{ tokenLabel, tokenSerial, pin string }
 
 var (
 	modulesMutex  sync.Mutex
@@ -91,7 +86,7 @@ func loadModule(uri *keyURI) (*module, error) {
 func newModule(loaded library) *module {
 	return &module{
 		library: loaded, stateLock: semaphore.NewWeighted(exclusiveWeight),
-		initializationErr: loaded.Initialize(), rejectedLogins: make(map[credential]error),
+		initializationErr: loaded.Initialize(), logins: newLoginGuard(),
 	}
 }
 
@@ -163,40 +158,4 @@ func (u *keyURI) matchesToken(info *pkcs11.Info, slot uint, slotInfo *pkcs11.Slo
 		}
 	}
 	return true
-}
-
-// logIn gives a token each wrong PIN at most once, and never uses its last attempt.
-func (m *module) logIn(session pkcs11.SessionHandle, slot uint, uri *keyURI) error {
-	m.loginMutex.Lock()
-	defer m.loginMutex.Unlock()
-	token, err := m.GetTokenInfo(slot)
-	if err != nil {
-		return fmt.Errorf("read the token's state: %w", err)
-	}
-	if !uri.HasPIN() && token.Flags&pkcs11.CKF_LOGIN_REQUIRED == 0 {
-		return nil
-	}
-	pin, err := uri.readPIN()
-	if err != nil {
-		return err
-	}
-	attempt := credential{token.Label, token.SerialNumber, pin}
-	switch {
-	case m.rejectedLogins[attempt] != nil:
-		return m.rejectedLogins[attempt]
-	case token.Flags&pkcs11.CKF_USER_PIN_LOCKED != 0:
-		return fmt.Errorf("%w: the token is locked; its security officer must unlock it", ErrPINRejected)
-	case token.Flags&pkcs11.CKF_USER_PIN_FINAL_TRY != 0:
-		return fmt.Errorf("%w: one more wrong PIN would lock the token, so none was tried; log in once with the token's own tool", ErrPINRejected)
-	}
-	err = m.Login(session, pkcs11.CKU_USER, pin)
-	switch code, _ := errors.AsType[pkcs11.Error](err); code {
-	case pkcs11.CKR_PIN_INCORRECT, pkcs11.CKR_PIN_INVALID, pkcs11.CKR_PIN_LEN_RANGE, pkcs11.CKR_PIN_EXPIRED, pkcs11.CKR_PIN_LOCKED:
-		m.rejectedLogins[attempt] = fmt.Errorf("%w, and this process does not try it again: %w", ErrPINRejected, err)
-		return m.rejectedLogins[attempt]
-	}
-	if err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
-		return fmt.Errorf("log in: %w", err)
-	}
-	return nil
 }

@@ -2,12 +2,14 @@ package signers
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/asn1"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"time"
 
 	"github.com/miekg/pkcs11"
 
@@ -29,6 +31,10 @@ var (
 	curveName       = []byte("\x13\x0cedwards25519")
 )
 
+// pointPrefixes precede the key's bytes in CKA_EC_POINT: nothing in version 3.1 of the standard, and in 3.0 an unspecified DER encoding,
+// which is an octet string, a bit string or a SubjectPublicKeyInfo.
+var pointPrefixes = []string{"", "\x04\x20", "\x03\x21\x00", "\x30\x2a\x30\x05" + string(curveIdentifier) + "\x03\x21\x00"}
+
 var classNames = map[uint]string{pkcs11.CKO_PRIVATE_KEY: "private key", pkcs11.CKO_PUBLIC_KEY: "public key"}
 
 // session is not safe for concurrent use. Its methods require module.lockShared.
@@ -36,8 +42,13 @@ type session struct {
 	module     *module
 	uri        *keyURI
 	generation uint64
+	slot       uint
 	handle     pkcs11.SessionHandle
-	privateKey pkcs11.ObjectHandle // set by openSigningSession
+	// openSigningSession sets privateKey, and needsLoginToSign from its CKA_ALWAYS_AUTHENTICATE.
+	privateKey       pkcs11.ObjectHandle
+	needsLoginToSign bool
+	// releaseTime is that of its latest signature.
+	releaseTime time.Time
 }
 
 func (m *module) openSession(uri *keyURI, flags uint, needsLogin bool) (*session, error) {
@@ -45,12 +56,12 @@ func (m *module) openSession(uri *keyURI, flags uint, needsLogin bool) (*session
 	if err != nil {
 		return nil, err
 	}
-	opened := &session{module: m, uri: uri, generation: m.generation}
+	opened := &session{module: m, uri: uri, generation: m.generation, slot: slot}
 	if opened.handle, err = m.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION|flags); err != nil {
 		return nil, fmt.Errorf("open a session: %w", err)
 	}
 	if needsLogin || uri.HasPIN() {
-		if err := m.logIn(opened.handle, slot, uri); err != nil {
+		if err := opened.logIn(pkcs11.CKU_USER); err != nil {
 			opened.close()
 			return nil, err
 		}
@@ -67,6 +78,8 @@ func (m *module) openSigningSession(uri *keyURI) (*session, error) {
 		opened.close()
 		return nil, err
 	}
+	value, _ := opened.readAttribute(opened.privateKey, pkcs11.CKA_ALWAYS_AUTHENTICATE) // A token may lack the attribute.
+	opened.needsLoginToSign = len(value) == 1 && value[0] != 0
 	return opened, nil
 }
 
@@ -146,13 +159,10 @@ func (s *session) readPoint(publicKey pkcs11.ObjectHandle) (protocol.PublicKey, 
 	if err != nil {
 		return protocol.PublicKey{}, err
 	}
-	// Version 3.0 of the standard has a DER octet string here, and version 3.1 the bytes alone.
-	if len(point) != ed25519.PublicKeySize {
-		if _, err := asn1.Unmarshal(point, &point); err != nil || len(point) != ed25519.PublicKeySize {
-			return protocol.PublicKey{}, fmt.Errorf("the public key is %.80x, expected %d bytes", point, ed25519.PublicKeySize)
-		}
+	if start := len(point) - ed25519.PublicKeySize; start >= 0 && slices.Contains(pointPrefixes, string(point[:start])) {
+		return protocol.PublicKey(point[start:]), nil
 	}
-	return protocol.PublicKey(point), nil
+	return protocol.PublicKey{}, fmt.Errorf("the public key is %.80x, expected %d bytes", point, ed25519.PublicKeySize)
 }
 
 // findPublicHalf returns the public key that verifies a signature of s.privateKey, among those with the same ID or label.
@@ -180,7 +190,11 @@ func (s *session) findPublicHalf() (ed25519.PublicKey, error) {
 }
 
 func (s *session) signMessage(message []byte) (signature []byte, err error) {
-	if err = s.module.SignInit(s.handle, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}, s.privateKey); err == nil {
+	err = s.module.SignInit(s.handle, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}, s.privateKey)
+	if err == nil && s.needsLoginToSign {
+		err = s.logIn(pkcs11.CKU_CONTEXT_SPECIFIC)
+	}
+	if err == nil {
 		signature, err = s.module.Sign(s.handle, message)
 	}
 	if err != nil {
@@ -239,17 +253,12 @@ func generateTokenKey(uri *keyURI) (protocol.PublicKey, error) {
 }
 
 func runInSession(uri *keyURI, flags uint, needsLogin bool, run func(*session) (protocol.PublicKey, error)) (protocol.PublicKey, error) {
-	m, err := loadModule(uri)
-	if err != nil {
-		return protocol.PublicKey{}, uri.wrapError(err)
-	}
-	m.lockShared()
-	defer m.unlockShared()
-	opened, err := m.openSession(uri, flags, needsLogin)
-	if err != nil {
-		return protocol.PublicKey{}, uri.wrapError(err)
-	}
-	defer opened.close()
-	public, err := run(opened)
-	return public, uri.wrapError(err)
+	return runWithModule(context.Background(), uri, func(m *module) (protocol.PublicKey, error) {
+		opened, err := m.openSession(uri, flags, needsLogin)
+		if err != nil {
+			return protocol.PublicKey{}, err
+		}
+		defer opened.close()
+		return run(opened)
+	})
 }

@@ -3,6 +3,7 @@
 package signers
 
 import (
+	"context"
 	"crypto"
 	"crypto/rand"
 	"fmt"
@@ -13,12 +14,15 @@ import (
 )
 
 // Open returns the key at location, which is safe for concurrent use. A token stays open until the process ends.
-func Open(location string) (crypto.Signer, error) {
+func Open(location string) (crypto.Signer, error) { return OpenContext(context.Background(), location) }
+
+// OpenContext is Open, but stops waiting for a token when ctx ends.
+func OpenContext(ctx context.Context, location string) (crypto.Signer, error) {
 	uri, key, err := resolveLocation(location)
 	if uri == nil {
 		return key, err
 	}
-	return openTokenSigner(uri)
+	return openTokenSigner(ctx, uri)
 }
 
 // ReadPublicKey returns the public half of the key at location. A URI needs no PIN if the token shows its public keys without one.
@@ -27,7 +31,7 @@ func ReadPublicKey(location string) (protocol.PublicKey, error) {
 	if uri != nil && (!uri.HasPIN() || uri.objectType == publicType) {
 		return readTokenPublicKey(uri)
 	} else if uri != nil {
-		key, err = openTokenSigner(uri)
+		key, err = openTokenSigner(context.Background(), uri)
 	}
 	if err != nil {
 		return protocol.PublicKey{}, err

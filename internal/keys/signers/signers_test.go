@@ -35,13 +35,41 @@ type fixture struct {
 // faultyLibrary adds the behaviour of hardware tokens that SoftHSM lacks.
 type faultyLibrary struct {
 	*pkcs11.Ctx
-	loginCount     int
+	loginCount     atomic.Int64
 	tokenFlags     uint
 	alterSignature func([]byte)
+	// beforeLogin and alterPoint may be nil.
+	beforeLogin func()
+	alterPoint  func([]byte) []byte
+	// sessionLimit, if above 0, bounds sessionCount.
+	sessionLimit, sessionCount atomic.Int64
+}
+
+func (l *faultyLibrary) OpenSession(slot, flags uint) (pkcs11.SessionHandle, error) {
+	if count, limit := l.sessionCount.Add(1), l.sessionLimit.Load(); limit > 0 && count > limit {
+		l.sessionCount.Add(-1)
+		return 0, pkcs11.Error(pkcs11.CKR_SESSION_COUNT)
+	}
+	return l.Ctx.OpenSession(slot, flags)
+}
+
+func (l *faultyLibrary) CloseSession(session pkcs11.SessionHandle) error {
+	l.sessionCount.Add(-1)
+	return l.Ctx.CloseSession(session)
+}
+
+func (l *faultyLibrary) GetAttributeValue(session pkcs11.SessionHandle, object pkcs11.ObjectHandle, template []*pkcs11.Attribute) ([]*pkcs11.Attribute, error) {
+	attributes, err := l.Ctx.GetAttributeValue(session, object, template)
+	if err == nil && l.alterPoint != nil && attributes[0].Type == pkcs11.CKA_EC_POINT {
+		attributes[0].Value = l.alterPoint(attributes[0].Value)
+	}
+	return attributes, err
 }
 
 func (l *faultyLibrary) Login(session pkcs11.SessionHandle, userType uint, pin string) error {
-	l.loginCount++
+	if l.loginCount.Add(1); l.beforeLogin != nil {
+		l.beforeLogin()
+	}
 	return l.Ctx.Login(session, userType, pin)
 }
 
@@ -63,6 +91,7 @@ func (l *faultyLibrary) Sign(session pkcs11.SessionHandle, message []byte) ([]by
 func runFixture(t *testing.T, test func(*fixture)) {
 	store := softhsm.NewStore(t, "acme", "other")
 	t.Setenv(softhsm.ConfigVariable, store.ConfigPath)
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, Store: store, uri: store.FormatURI("token=acme;object=payment")}
 		f.module = require.Value(loadModule(require.Value(parseURI(f.uri))))
@@ -252,13 +281,13 @@ func TestWrongPINIsTriedOnce(t *testing.T) {
 		signer := require.Value(Open(f.uri))
 		require.NoError(f, f.library.SetPIN(f.openWritingSession().handle, softhsm.PIN, "changed-7351"))
 		require.NoError(f, f.library.Finalize())
-		f.library.loginCount = 0
+		f.library.loginCount.Store(0)
 		for range 20 {
 			f.checkSigningFailure(signer, "CKR_PIN_INCORRECT")
 			time.Sleep(minResetInterval)
 		}
-		if _, err := Open(f.uri); !errors.Is(err, ErrPINRejected) || f.library.loginCount != 1 {
-			f.Errorf("the error is %v after %d logins, expected ErrPINRejected after 1", err, f.library.loginCount)
+		if _, err := Open(f.uri); !errors.Is(err, ErrPINRejected) || f.library.loginCount.Load() != 1 {
+			f.Errorf("the error is %v after %d logins, expected ErrPINRejected after 1", err, f.library.loginCount.Load())
 		}
 		require.NoError(f, os.WriteFile(f.PINPath, []byte("changed-7351"), keys.SecretMode))
 		f.checkSignature(signer)
@@ -268,10 +297,11 @@ func TestWrongPINIsTriedOnce(t *testing.T) {
 func TestLastLoginAttemptIsNotUsed(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		for flags, expected := range map[uint]string{pkcs11.CKF_USER_PIN_FINAL_TRY: "would lock the token", pkcs11.CKF_USER_PIN_LOCKED: "is locked"} {
-			f.library.tokenFlags, f.library.loginCount = flags, 0
+			f.library.tokenFlags = flags
+			f.library.loginCount.Store(0)
 			_, err := Open(f.uri)
-			if checkError(f.T, err, expected); !errors.Is(err, ErrPINRejected) || f.library.loginCount > 0 {
-				f.Errorf("the error is %v after %d logins, expected ErrPINRejected without any", err, f.library.loginCount)
+			if checkError(f.T, err, expected); !errors.Is(err, ErrPINRejected) || f.library.loginCount.Load() > 0 {
+				f.Errorf("the error is %v after %d logins, expected ErrPINRejected without any", err, f.library.loginCount.Load())
 			}
 		}
 	})

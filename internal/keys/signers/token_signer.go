@@ -1,12 +1,14 @@
 package signers
 
 import (
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/miekg/pkcs11"
@@ -15,8 +17,11 @@ import (
 const (
 	// maxSessionCount bounds a key's concurrent signatures, and so the threads that an unresponsive token can block.
 	maxSessionCount = 16
-	signingTimeout  = 10 * time.Second
+	// maxIdleTime is that after which a surplus session is closed, so that other processes can open one.
+	maxIdleTime = 10 * time.Second
 )
+
+var errSigningTimeout = fmt.Errorf("the token has not signed within %s", signingTimeout)
 
 // probeMessage is longer than a digest, so its signature authorizes nothing.
 var probeMessage = []byte("Dovetail checks that this key can sign.")
@@ -27,28 +32,22 @@ type tokenSigner struct {
 	module *module
 	uri    *keyURI
 	public ed25519.PublicKey
-	// sessions has one element for each signature that may start. A nil one is not open yet.
-	sessions chan *session
+	// permits has one element for each signature that has started.
+	permits chan struct{}
+	// idle has the open sessions that are not in use, the latest last. released signals an addition.
+	idle      []*session
+	idleMutex sync.Mutex
+	released  chan struct{}
 }
 
-func openTokenSigner(uri *keyURI) (crypto.Signer, error) {
+func openTokenSigner(ctx context.Context, uri *keyURI) (crypto.Signer, error) {
 	if uri.objectType == publicType {
 		return nil, uri.wrapError(errors.New("type is public, but signing needs the private key"))
 	}
-	m, err := loadModule(uri)
-	if err != nil {
-		return nil, uri.wrapError(err)
-	}
-	signer, err := m.openSigner(uri)
-	if err != nil {
-		return nil, uri.wrapError(err)
-	}
-	return signer, nil
+	return runWithModule(ctx, uri, func(m *module) (crypto.Signer, error) { return m.openSigner(uri) })
 }
 
-func (m *module) openSigner(uri *keyURI) (*tokenSigner, error) {
-	m.lockShared()
-	defer m.unlockShared()
+func (m *module) openSigner(uri *keyURI) (crypto.Signer, error) {
 	_, token, err := m.findToken(uri)
 	if err != nil {
 		return nil, err
@@ -66,11 +65,9 @@ func (m *module) openSigner(uri *keyURI) (*tokenSigner, error) {
 	if token.MaxSessionCount != pkcs11.CK_EFFECTIVELY_INFINITE {
 		sessionCount = max(1, min(sessionCount, token.MaxSessionCount/2)) // A process has up to two keys.
 	}
-	signer := &tokenSigner{module: m, uri: uri, public: public, sessions: make(chan *session, sessionCount)}
-	for signer.sessions <- first; len(signer.sessions) < cap(signer.sessions); {
-		signer.sessions <- nil
-	}
-	return signer, nil
+	return &tokenSigner{
+		module: m, uri: uri, public: public, permits: make(chan struct{}, sessionCount), idle: []*session{first}, released: make(chan struct{}, 1),
+	}, nil
 }
 
 func (s *tokenSigner) Public() crypto.PublicKey { return s.public }
@@ -86,56 +83,87 @@ func (s *tokenSigner) Sign(_ io.Reader, message []byte, options crypto.SignerOpt
 	if options.HashFunc() != crypto.Hash(0) {
 		return nil, errors.New("signer supports only pure Ed25519, without a hash function")
 	}
-	timeout := time.NewTimer(signingTimeout)
-	defer timeout.Stop()
+	ctx, cancel := context.WithTimeoutCause(context.Background(), signingTimeout, errSigningTimeout)
+	defer cancel()
 	select {
-	case used := <-s.sessions:
-		var signature []byte
-		message, done := slices.Clone(message), make(chan error, 1)
-		go func() {
-			var err error
-			signature, err = s.signWithRetry(&used, message)
-			s.sessions <- used
-			done <- err
-		}()
-		select {
-		case err := <-done:
-			return signature, s.uri.wrapError(err)
-		case <-timeout.C:
-		}
-	case <-timeout.C:
+	case s.permits <- struct{}{}:
+	case <-ctx.Done():
+		return nil, s.uri.wrapError(errSigningTimeout)
 	}
-	return nil, s.uri.wrapError(fmt.Errorf("the token has not signed within %s", signingTimeout))
+	message = slices.Clone(message)
+	signature, err := runUntilDone(ctx, func() ([]byte, error) {
+		defer func() { <-s.permits }()
+		return retryWhileCrowded(ctx, s.released, func() ([]byte, error) { return s.signWithRetry(message) })
+	})
+	return signature, s.uri.wrapError(err)
 }
 
 // signWithRetry makes its second attempt in a new session. Ed25519 is deterministic, so a repeated signature is the same one.
-func (s *tokenSigner) signWithRetry(used **session, message []byte) ([]byte, error) {
-	signature, generation, err := s.signInSession(used, message)
-	if err == nil {
-		return signature, nil
+func (s *tokenSigner) signWithRetry(message []byte) ([]byte, error) {
+	signature, generation, err := s.signInSession(message, true)
+	if err == nil || isCrowded(err) {
+		return signature, err
 	}
 	s.module.reset(generation)
-	signature, _, err = s.signInSession(used, message)
+	signature, _, err = s.signInSession(message, false)
 	return signature, err
 }
 
-// signInSession opens *used if necessary, and sets it to nil after a failure.
-func (s *tokenSigner) signInSession(used **session, message []byte) (signature []byte, generation uint64, err error) {
+// signInSession closes its session after a failure.
+func (s *tokenSigner) signInSession(message []byte, mayReuse bool) (signature []byte, generation uint64, err error) {
 	m := s.module
 	m.lockShared()
 	defer m.unlockShared()
-	// The handle of an earlier generation may now belong to another session, so it is not closed.
-	if *used == nil || (*used).generation != m.generation {
-		if *used, err = m.openSigningSession(s.uri); err != nil {
+	var used *session
+	if mayReuse {
+		used = s.takeIdleSession()
+	}
+	if used == nil {
+		if used, err = m.openSigningSession(s.uri); err != nil {
 			return nil, m.generation, err
 		}
 	}
-	if signature, err = (*used).signMessage(message); err == nil && !ed25519.Verify(s.public, message, signature) {
+	if signature, err = used.signMessage(message); err == nil && !ed25519.Verify(s.public, message, signature) {
 		err = fmt.Errorf("the token's signature is invalid for public key %x; the key may have been replaced", []byte(s.public))
 	}
 	if err != nil {
-		(*used).close()
-		*used, signature = nil, nil
+		used.close()
+		return nil, m.generation, err
 	}
-	return signature, m.generation, err
+	if surplus := s.releaseSession(used); surplus != nil {
+		surplus.close()
+	}
+	return signature, m.generation, nil
+}
+
+// takeIdleSession returns the latest one, so that the others expire, or nil. Like releaseSession, it requires module.lockShared.
+func (s *tokenSigner) takeIdleSession() (taken *session) {
+	s.idleMutex.Lock()
+	defer s.idleMutex.Unlock()
+	s.dropInvalidSessions()
+	if count := len(s.idle); count > 0 {
+		taken, s.idle = s.idle[count-1], s.idle[:count-1]
+	}
+	return taken
+}
+
+// releaseSession returns a session that has been idle for maxIdleTime, which the caller closes, or nil.
+func (s *tokenSigner) releaseSession(used *session) (surplus *session) {
+	s.idleMutex.Lock()
+	defer s.idleMutex.Unlock()
+	s.dropInvalidSessions()
+	used.releaseTime = time.Now()
+	if s.idle = append(s.idle, used); time.Since(s.idle[0].releaseTime) > maxIdleTime {
+		surplus, s.idle = s.idle[0], s.idle[1:]
+	}
+	select {
+	case s.released <- struct{}{}:
+	default:
+	}
+	return surplus
+}
+
+// dropInvalidSessions closes none, because the handle of an earlier generation may now belong to another session.
+func (s *tokenSigner) dropInvalidSessions() {
+	s.idle = slices.DeleteFunc(s.idle, func(idle *session) bool { return idle.generation != s.module.generation })
 }

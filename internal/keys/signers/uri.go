@@ -48,7 +48,11 @@ type keyURI struct {
 // parseURI returns errors that quote no part of a PIN, also if text is malformed.
 func parseURI(text string) (*keyURI, error) {
 	uri := &keyURI{Pkcs11URI: pkcs11uri.New()}
-	if err := uri.parse("pkcs11:" + text[len("pkcs11:"):]); err != nil {
+	scheme, rest, _ := strings.Cut(strings.TrimLeftFunc(text, func(character rune) bool { return unicode.IsSpace(character) || !unicode.IsGraphic(character) }), ":")
+	if !strings.EqualFold(scheme, "pkcs11") {
+		return nil, errors.New("invalid PKCS #11 URI: it does not start with pkcs11: but has its parts; remove any quotation marks or other text before it")
+	}
+	if err := uri.parse("pkcs11:" + rest); err != nil {
 		return nil, fmt.Errorf("invalid PKCS #11 URI: %w", err)
 	}
 	return uri, nil
