@@ -211,7 +211,7 @@ func (a *attempt) applyReport(index int, report *Outcome, isTrusted bool, now ti
 		s.applyReport(reported, &Outcome{
 			TransferIndex: report.TransferIndex, Firm: report.Firm, ID: report.ID, Height: report.Height, LedgerTime: report.LedgerTime, Status: StatusRefused, Code: CodeUnavailable,
 		})
-	} else if isTrusted {
+	} else if isTrusted && !report.IsArchived { // an archived ID has a position, so its attempt is never undone
 		s.applyReport(reported, report)
 	}
 	if reported.isDone() {
@@ -222,6 +222,8 @@ func (a *attempt) applyReport(index int, report *Outcome, isTrusted bool, now ti
 		a.unreportedCounts[index] = 0
 	}
 	switch {
+	case report.IsArchived:
+		s.lastCause = fmt.Errorf("%s cannot read the result of %s from its archive: %s", a.validator.URL, report.ID, report.Detail)
 	case report.Code.IsRetryable():
 		s.lastCause = &Problem{Code: report.Code, Status: report.Code.HTTPStatus(), Detail: report.Detail, RetryAfterSeconds: 1, RetryAfterMillis: report.RetryAfterMillis}
 		a.recordFailure(now, s.lastCause)
@@ -246,7 +248,7 @@ func (a *attempt) applyReport(index int, report *Outcome, isTrusted bool, now ti
 		}
 	}
 	if a.unreportedCounts[index] == 0 {
-		a.releaseItem(reported, report.Code.IsRetryable() || report.Status == StatusPending, now)
+		a.releaseItem(reported, report.Code.IsRetryable() && !report.IsArchived || report.Status == StatusPending, now)
 	}
 }
 

@@ -79,6 +79,8 @@ type modelValidator struct {
 	receivedCount int
 	// isOverQuota, unless nil, selects transactions that it refuses while it accepts others.
 	isOverQuota func(encoded []byte) bool
+	// archivedID has a position that it cannot read.
+	archivedID protocol.TransferID
 }
 
 type queuedTransfer struct {
@@ -221,6 +223,11 @@ func (m *model) RoundTrip(request *http.Request) (*http.Response, error) {
 		isFull := v.capacity > 0 && len(v.queue) >= v.capacity || v.isOverQuota != nil && v.isOverQuota(encoded)
 		for index, transfer := range transfers {
 			outcome := client.Outcome{TransactionIndex: transactionIndex, TransferIndex: index, ID: transfer.ID}
+			if transfer.ID == v.archivedID {
+				outcome.Status, outcome.Code, outcome.IsArchived = client.StatusRefused, client.CodeUnavailable, true
+				require.NoError(m.t, encoder.Encode(outcome))
+				continue
+			}
 			if isFull {
 				m.refusedCount++
 				outcome.Status, outcome.Code = client.StatusRefused, client.CodeOverloaded

@@ -114,6 +114,26 @@ func TestRefusedDeferredTransfersDoNotBlockALaterCall(t *testing.T) {
 	})
 }
 
+func TestArchivedRetryIsUnknownAndDelaysNoOtherCall(t *testing.T) {
+	t.Parallel()
+	runModel(t, 1, func(t *testing.T, m *model) {
+		archived := newNumberedTransfer(0, true)
+		m.validators[0].archivedID = archived.ID
+		var retry sync.WaitGroup
+		retry.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			if outcome, err := m.client.Send(ctx, archived); !errors.Is(err, client.ErrOutcomeUnknown) {
+				t.Errorf("Send of an archived ID returned %+v, %v, expected ErrOutcomeUnknown", outcome, err)
+			}
+		})
+		expectAtMost(t, "latency", sendPeriodically(t, m.client, 200, 100*time.Millisecond), usualMaxLatency)
+		retry.Wait()
+		m.schedule(10*time.Second, func() { m.validators[0].archivedID = protocol.TransferID{} })
+		require.Value(m.client.Send(t.Context(), archived))
+	})
+}
+
 func TestOldestRefusedCallIsAcceptedFirst(t *testing.T) {
 	t.Parallel()
 	runModel(t, 1, func(t *testing.T, m *model) {

@@ -15,7 +15,10 @@ const STREAM_IDLE_TIMEOUT_MS = 30_000;
 const RETRY_DELAY_MS = 200;
 const PAGE_BLOCK_COUNT = 100;
 const RETRYABLE_CODES = new Set(['rate_limited', 'overloaded', 'catching_up', 'behind_min_height', 'unavailable']);
-const FINAL_CODES = new Set(['id_conflict', 'group_conflict']);
+/** No attempt with the same bytes can take a position after one of these refusals. */
+const FINAL_CODES = new Set([
+  'id_conflict', 'group_conflict', 'invalid_signature', 'invalid_amount', 'invalid_currency', 'same_account', 'unauthorized_account', 'malformed_transaction', 'transaction_too_large',
+]);
 
 type Query = Record<string, number | string>;
 
@@ -35,6 +38,8 @@ export class ApiError extends Error {
     readonly code: string | undefined,
     detail: string | undefined,
     readonly retryAfterMs = 0,
+    /** Has each transfer's outcome if a submission was refused transfer by transfer. */
+    readonly results: readonly Outcome[] = [],
   ) {
     super(`HTTP ${status} ${code}: ${detail}`);
   }
@@ -47,6 +52,13 @@ export class UnknownOutcomeError extends Error {
 
 function isDefiniteRefusal(error: unknown): boolean {
   return error instanceof ApiError && error.status < 500 && error.status !== 429;
+}
+
+/** Returns whether a transaction may have or get a position after an attempt that failed with `error`. */
+function mayBeQueuedAfter(error: unknown, wasQueued: boolean): boolean {
+  if (!(error instanceof ApiError)) return wasQueued || !(error instanceof UntrustedServerError);
+  if (error.results.some(({ archived }) => archived)) return true;
+  return wasQueued && !(error.results.length > 0 ? error.results : [error]).every(({ code }) => FINAL_CODES.has(code ?? ''));
 }
 
 function formatTransferPath(firm: number, transferId: string): string {
@@ -86,14 +98,14 @@ export class Client {
         const wasQueued = mayBeQueued;
         mayBeQueued = true;
         const response = await this.#sendRequest(origin, '/v1/transactions', { wait_ms: WAIT_MS }, signal, { body }).catch((error: unknown) => {
-          if (error instanceof ApiError || error instanceof UntrustedServerError) mayBeQueued = wasQueued;
+          mayBeQueued = mayBeQueuedAfter(error, wasQueued);
           throw error;
         });
         const { results } = submissionParser.parse(response, 'response');
         checkFormat(results.length > 0, 'response.results', 'a nonempty array');
         for (const { position } of results) this.#observeHeight(position?.height);
         for (const { status, code, id: transferId } of results) {
-          // One validator's refusal does not cancel an earlier attempt, unless the ID already has another transfer.
+          // One validator's refusal does not cancel an earlier attempt, unless its code is final.
           const isProvisional = status === 'refused' && (RETRYABLE_CODES.has(code ?? '') || (wasQueued && !FINAL_CODES.has(code ?? '')));
           if (status === 'pending' || isProvisional) throw new Error(`transfer ${transferId} has status ${status}, code ${code}`);
         }
@@ -302,7 +314,7 @@ export class Client {
     // On Node 20, AbortSignal.any lets the garbage collector remove an AbortSignal.timeout before it fires.
     const controller = new AbortController();
     const abortRequest = (): void => controller.abort(signal.reason ?? new Error(`${url} timed out after ${timeoutMs} ms`));
-    let timeoutMs = ATTEMPT_TIMEOUT_MS;
+    let timeoutMs = ATTEMPT_TIMEOUT_MS + Math.max(Number(query['wait_ms'] ?? 0) - WAIT_MS, 0);
     let timer = setTimeout(abortRequest, timeoutMs);
     const restartTimer = (): void => {
       clearTimeout(timer);
@@ -317,9 +329,9 @@ export class Client {
         throw new Error(`${url.origin} has Dovetail-Genesis-Hash ${genesisHash}, expected ${this.#network.genesisHash}`);
       }
       if (status >= 200 && status < 300) return json;
-      const { code, detail, height } = problemParser.parse(json, 'problem');
+      const { code, detail, height, results } = problemParser.parse(json, 'problem');
       this.#observeHeight(height);
-      throw new ApiError(status, code, detail, 1000 * (Number(headers['retry-after']) || 0));
+      throw new ApiError(status, code, detail, 1000 * (Number(headers['retry-after']) || 0), results);
     } finally {
       clearTimeout(timer);
       signal.removeEventListener('abort', abortRequest);

@@ -1,5 +1,5 @@
 // The transactions of protocol version 5: reservations and queueable transfers, and the entries that end them.
-import { checkFormat } from './codec.js';
+import { checkFormat, id } from './codec.js';
 import { checkRule } from './errors.js';
 import type { Network } from './network.js';
 import { verifyReceipt } from './receipt.js';
@@ -76,7 +76,7 @@ export function verifyEndingReceipt(network: Network, json: unknown, firm: numbe
   const { transfer, result } = entry;
   const isEnding = transfer.kind !== undefined && ENDING_RESULTS[transfer.kind]?.includes(result) === true;
   checkRule(isEnding, 'invalid_entry_proof', `an entry of kind ${transfer.kind ?? 'plain'} with result ${result} is no ending`);
-  const [endedKey, expectedKey] = [`${getFirm(transfer.debit_account)}/${transfer.reservation ?? transfer.queued_payment ?? transfer.id}`, `${firm}/${transferId}`];
+  const [endedKey, expectedKey] = [`${getFirm(transfer.debit_account)}/${transfer.reservation ?? transfer.queued_payment ?? transfer.id}`, `${firm}/${id.parse(transferId, 'transferId')}`];
   checkRule(endedKey === expectedKey, 'invalid_entry_proof', `the entry ends ${endedKey}, expected ${expectedKey}`);
   return entry;
 }

@@ -1,4 +1,5 @@
 // Recalls and their answers, each of which is one encrypted message.
+import { setTimeout as sleep } from 'node:timers/promises';
 import { ApiError, type Client } from './client.js';
 import { checkFormat, defineData, defineEnum, defineString, defineStruct, id, u16, type Parsed } from './codec.js';
 import { openReference, sealReference } from './envelope.js';
@@ -11,6 +12,7 @@ import type { Transfer } from './structures.js';
 const PLAINTEXT_TYPE = 3;
 const TYPES = ['request', 'accepted', 'refused', 'pending'] as const;
 const FIXED_BYTES = 20;
+const PENDING_POLL_MS = 200;
 const contentCodec = defineStruct({ type: defineEnum(TYPES, 0), payer_firm: u16, original_id: id, reason: defineString(4), text: defineString(2048), document: defineData(4096) });
 
 /** `reason` is empty or an ISO 20022 code. `document` is empty, or the base64 of a Zstandard frame with a camt.056 or camt.029. */
@@ -56,7 +58,8 @@ export class Recalls {
   }
 
   /**
-   * Returns the argument of signMessages. Each call encrypts to other bytes, so store the result for a retry.
+   * Returns the argument of signMessages. If `messageId` already has a position with this content, that is the recorded message, so a
+   * retry gets the first outcome. `id_conflict` can mean that an earlier attempt was still in flight: call this again before you take a new ID.
    * Throws RangeError unless the firm is the payer, for a request, or else the payee, of a settled or reserved payment.
    */
   async createMessage(messageId: string, request: RecallRequest, signal: AbortSignal): Promise<Message> {
@@ -64,6 +67,8 @@ export class Recalls {
     const original = await this.#findOriginal(request, signal);
     const [sender, recipient] = original === undefined ? [] : listParties(request, original);
     if (sender !== this.#firm || recipient === undefined) throw new RangeError(describeMissingOriginal(request, this.#firm));
+    const recorded = await this.#findRecordedContent(messageId, plaintext, signal);
+    if (recorded !== undefined) return { id: messageId, recipient, content: recorded };
     const publicKeys = await this.#client.getEncryptionKeys(signal);
     const getKey = (firm: number): string => {
       const key = publicKeys.get(firm);
@@ -86,6 +91,22 @@ export class Recalls {
     const original = content.payer_firm === (content.type === 'request' ? sender : recipient) ? await this.#findOriginal(content, signal) : undefined;
     if (original === undefined || listParties(content, original).join() !== [sender, recipient].join()) return { fault: describeMissingOriginal(content, sender) };
     return { content, original, returnedAmount: await this.#client.getReturnedAmount(content.payer_firm, content.original_id, signal) };
+  }
+
+  /** Returns the ciphertext of the firm's message `messageId`, if that has `plaintext`. It waits while the ID is pending. */
+  async #findRecordedContent(messageId: string, plaintext: Uint8Array, signal: AbortSignal): Promise<string | undefined> {
+    for (; ; await sleep(PENDING_POLL_MS, undefined, { signal })) {
+      let record: TransferRecord;
+      try {
+        record = await this.#client.getTransfer(this.#firm, messageId, signal);
+      } catch (error) {
+        if (error instanceof ApiError && error.code === 'not_found') return undefined;
+        throw error;
+      }
+      if (record.status === 'pending') continue;
+      const { transfer } = record;
+      return transfer?.kind === 'message' && (await openReference(this.#network, transfer, this.#secretKeys)).equals(plaintext) ? transfer.reference : undefined;
+    }
   }
 
   /** Returns the payment that `request` names, if that is between two firms, and has settled or was reserved. */

@@ -13,6 +13,7 @@ const outcomeParser = defineOpenObject({
   position: defineOptional(positionParser),
   code: optionalText,
   detail: optionalText,
+  archived: defineOptional(boolean),
 });
 export const transferRecordParser = defineOpenObject({
   firm: defineOptional(u16),
@@ -24,7 +25,7 @@ export const transferRecordParser = defineOpenObject({
   height: defineOptional(u64),
 });
 export const submissionParser = defineOpenObject({ results: defineArray(outcomeParser) });
-export const problemParser = defineOpenObject({ code: optionalText, detail: optionalText, height: defineOptional(u64) });
+export const problemParser = defineOpenObject({ code: optionalText, detail: optionalText, height: defineOptional(u64), results: defineArray(outcomeParser) });
 export const receiptHeightParser = defineOpenObject({ block: defineOptional(defineOpenObject({ header: defineOpenObject({ height: u64 }) })) });
 export const statusParser = defineOpenObject({ height: u64, block_hash: hash, ledger_time_ms: time });
 export const blockPageParser = defineOpenObject({ blocks: defineArray(recordParser) });

@@ -110,3 +110,27 @@ test('a receipt that arrives in chunks may take longer than one attempt', async 
   assert.deepEqual(await receipt, { block: { header: { height: 8 } } });
   assert.equal(requests.length, 1);
 });
+
+test('a refusal of the content itself is final after a lost response', async (context) => {
+  const refused = { ...transferKey, status: 'refused', code: 'unauthorized_account' };
+  const { url } = await startServer(context, closeConnection, createHandler(200, { results: [...settledBody.results, refused] }),
+    closeConnection, createHandler(403, { code: refused.code, results: [refused] }),
+    closeConnection, createHandler(403, { code: refused.code, results: [refused, { ...refused, code: 'unknown_credit_account' }] }));
+  const [client, signal] = [new Client(network, [url]), AbortSignal.timeout(20_000)];
+  assert.deepEqual((await client.submitTransaction(transaction, signal)).map(({ status }) => status), ['settled', 'refused']);
+  await assert.rejects(client.submitTransaction(transaction, signal), { name: 'ApiError', code: refused.code });
+  await assert.rejects(client.submitTransaction(transaction, signal), { name: 'UnknownOutcomeError' });
+});
+
+test('the retry of an archived transfer is never called unsent', async (context) => {
+  const sendArchived = createHandler(503, { code: 'unavailable', results: [{ ...transferKey, status: 'refused', code: 'unavailable', archived: true }] });
+  const { url } = await startServer(context, sendArchived, sendRefusal);
+  await assert.rejects(new Client(network, [url]).submitTransaction(transaction, context.signal), { name: 'UnknownOutcomeError' });
+});
+
+test('the timeout of a request includes its wait', async (context) => {
+  const { url } = await startServer(context, createHandler(404, { code: 'not_found' }));
+  const startTimer = context.mock.method(globalThis, 'setTimeout');
+  await assert.rejects(new Client(network, [url]).getEnding(transferKey.firm, transferKey.id, context.signal, 60_000), { code: 'not_found' });
+  assert.ok(startTimer.mock.calls.some(({ arguments: [, delayMs] }) => (delayMs ?? 0) > 60_000));
+});

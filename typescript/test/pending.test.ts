@@ -73,5 +73,6 @@ test('verifyEndingReceipt accepts only the ending of the named transfer', () => 
     assert.throws(() => verifyCase(name, 2, original.id), { code: 'invalid_entry_proof' });
     assert.throws(() => verifyCase(name, 1, '00000000-0000-0000-0000-000000000001'), { code: 'invalid_entry_proof' });
   }
+  assert.throws(() => verifyCase('post', 1, 'ABCDEF00-0000-0000-0000-000000000001'), /lowercase UUID/);
   for (const name of ['reservation', 'queueable', 'urgent_queueable']) assert.throws(() => verifyCase(name, 1, original.id), { code: 'invalid_entry_proof' });
 });

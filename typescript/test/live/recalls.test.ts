@@ -32,6 +32,8 @@ test('a recall and its answer pass between this client and the command line', { 
     context.diagnostic(`a recall took ${Math.round(performance.now() - startTimeMs)} ms`);
     assert.equal(outcome?.status, 'delivered');
     assert.deepEqual(await send(0, message), outcome);
+    assert.deepEqual(await send(0, await payer.createMessage(message.id, request, signal)), outcome);
+    await assert.rejects(send(0, await payer.createMessage(message.id, { ...request, text: 'other' }, signal)), { name: 'ApiError', code: 'id_conflict' });
     const head = await verifyChain(network, client.streamRecords(1, outcome?.position?.height ?? 0, signal));
     assert.equal(verifyReceipt(network, await client.getReceipt(0, message.id, signal), head).result, 'delivered');
 
