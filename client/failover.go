@@ -21,6 +21,14 @@ func (c *Client) preferNext(failedIndex int) int {
 	return next
 }
 
+// leaveStalledValidator follows a wait without a result that began at minHeight. A validator that is cut off from its peers answers so
+// for ever, but one that shows new blocks is better than the next, which may be frozen.
+func (c *Client) leaveStalledValidator(minHeight uint64) {
+	if c.MinHeight() == minHeight {
+		c.preferNext(int(c.preferred.Load()))
+	}
+}
+
 // failover selects the validator for each attempt of one read.
 type failover struct {
 	client       *Client

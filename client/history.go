@@ -55,13 +55,13 @@ func (c *Client) FollowFeed(ctx context.Context, feed FeedQuery, onPage func(*Fe
 func (c *Client) followPages(feed FeedQuery, handlePage func(FeedQuery) (Checkpoint, int, error)) error {
 	feed.Wait = c.config.AttemptTimeout
 	for {
+		height := c.MinHeight()
 		page, length, err := handlePage(feed)
 		if err != nil {
 			return err
 		}
 		if length == 0 && !page.HasMore {
-			// A validator that is cut off from its peers answers with empty pages for ever.
-			c.preferNext(int(c.preferred.Load()))
+			c.leaveStalledValidator(height)
 		}
 		feed.Cursor, feed.FromHeight = page.Next, 0
 	}

@@ -74,11 +74,11 @@ func (c *Client) WaitForEnding(ctx context.Context, key protocol.TransferKey) (*
 		return nil, err
 	}
 	for {
+		height := c.MinHeight()
 		if record, err := c.GetEnding(ctx, key, c.config.AttemptTimeout); GetCode(err) != CodeNotFound {
 			return record, err
 		}
-		// A validator that is cut off from its peers never sees the ending.
-		c.preferNext(int(c.preferred.Load()))
+		c.leaveStalledValidator(height)
 	}
 }
 

@@ -158,16 +158,28 @@ func writePendingLine(output io.Writer, open *client.Reservation) {
 	fmt.Fprintf(output, "%d/%d  %s  %s\n", open.Position.Height, open.Position.Index, open.Transfer.ID, describePayment(&open.Transfer))
 }
 
-// describeEnding returns the ending of pending, or else pending, and a line about it.
-func describeEnding(ctx context.Context, ledger *client.Client, pending *client.TransferRecord) (*client.TransferRecord, string) {
-	ending, err := ledger.GetEnding(ctx, protocol.TransferKey{Firm: pending.Firm, ID: pending.ID}, 0)
-	switch {
-	case client.GetCode(err) == client.CodeNotFound:
-		return pending, "none yet"
-	case err != nil:
-		return pending, fmt.Sprint("unknown: ", err)
+// readEnding returns nil if the transfer with key is open.
+func readEnding(ctx context.Context, ledger *client.Client, key protocol.TransferKey) (*client.TransferRecord, error) {
+	ending, err := ledger.GetEnding(ctx, key, 0)
+	if client.GetCode(err) == client.CodeNotFound {
+		return nil, nil
 	}
-	return ending, fmt.Sprintf("%s at height %d, index %d", ending.Status, ending.Position.Height, ending.Position.Index)
+	return ending, err
+}
+
+// describeEnding returns a line about the results of readEnding.
+func describeEnding(ending *client.TransferRecord, err error) string {
+	switch {
+	case err != nil:
+		return fmt.Sprint("unknown: ", err)
+	case ending == nil:
+		return "none yet"
+	}
+	status := string(ending.Status)
+	if ending.Status == client.StatusSettled && ending.Transfer != nil {
+		status += " for " + formatMoney(ending.Transfer.Amount, ending.Transfer.Currency)
+	}
+	return fmt.Sprintf("%s at height %d, index %d", status, ending.Position.Height, ending.Position.Index)
 }
 
 // describePendingStep returns what the start or the ending of a pending transfer adds to describePayment.

@@ -81,6 +81,13 @@ func addFirmFlag(command *cobra.Command, firm *protocol.FirmID, usage string) {
 	cli.RequireFlags(command, "firm")
 }
 
+// transferWithEnding is the JSON output of 'transfer get'.
+type transferWithEnding struct {
+	*client.TransferRecord
+	Ending      *client.TransferRecord `json:"ending,omitempty"`
+	EndingError string                 `json:"ending_error,omitempty"`
+}
+
 func newTransferGetCommand() *cobra.Command {
 	connection := cli.Connection{Timeout: defaultReadTimeout}
 	var key protocol.TransferKey
@@ -102,13 +109,20 @@ time past the expiry of every transaction that was signed for the ID.`,
 			if err != nil {
 				return err
 			}
-			encryption.newReader(ctx, command, &connection, ledger, key.Firm).decrypt(record.Transfer)
+			references := encryption.newReader(ctx, command, &connection, ledger, key.Firm)
+			references.decrypt(record.Transfer)
 			// The record is final, and is shown also by a validator that cannot show its head.
 			var returnedText, endingText string
-			last := record
-			if record.Status.HasEnding() && !cli.IsJSON(command) {
-				last, endingText = describeEnding(ctx, ledger, record)
+			shown := transferWithEnding{TransferRecord: record}
+			if record.Status.HasEnding() {
+				if shown.Ending, err = readEnding(ctx, ledger, key); err != nil {
+					shown.EndingError = err.Error()
+				} else if shown.Ending != nil {
+					references.decrypt(shown.Ending.Transfer)
+				}
+				endingText = describeEnding(shown.Ending, err)
 			}
+			last := cmp.Or(shown.Ending, record)
 			if last.Status == client.StatusSettled && last.Transfer != nil && last.Transfer.Kind.IsReturnable() && !cli.IsJSON(command) {
 				if returned, err := ledger.GetReturnedAmount(ctx, key); err != nil {
 					returnedText = fmt.Sprint("unknown: ", err)
@@ -116,7 +130,7 @@ time past the expiry of every transaction that was signed for the ID.`,
 					returnedText = formatMoney(returned.Amount, record.Transfer.Currency)
 				}
 			}
-			return cli.Print(command, record, func(output io.Writer) {
+			return cli.Print(command, shown, func(output io.Writer) {
 				if writeTransferRecord(output, record); endingText != "" {
 					fmt.Fprintf(output, "ending     %s\n", endingText)
 				}
@@ -154,6 +168,19 @@ func writeTransferRecord(output io.Writer, record *client.TransferRecord) {
 	}
 }
 
+// hasSettledByEnding reports whether the transfer with key was reserved or queued, and has settled since.
+func hasSettledByEnding(ctx context.Context, command *cobra.Command, ledger *client.Client, key protocol.TransferKey) (bool, error) {
+	record, err := ledger.GetTransfer(ctx, key)
+	if err != nil || !record.Status.HasEnding() {
+		return false, err
+	}
+	ending, err := readEnding(ctx, ledger, key)
+	if ending == nil && err == nil && !cli.IsJSON(command) {
+		command.PrintErrf("The transfer is still %s, so this receipt proves no payment. Once it has ended, --ending proves how.\n", record.Status)
+	}
+	return ending != nil && ending.Status == client.StatusSettled, err
+}
+
 func newTransferReceiptCommand() *cobra.Command {
 	connection := cli.Connection{Timeout: 5 * time.Minute}
 	var key protocol.TransferKey
@@ -172,6 +199,11 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 			genesis, err := connection.ReadGenesis()
 			if err := cmp.Or(err, key.ID.UnmarshalText([]byte(arguments[0]))); err != nil {
 				return err
+			}
+			if !command.Flags().Changed("ending") {
+				if isEnding, err = hasSettledByEnding(ctx, command, ledger, key); err != nil {
+					return err
+				}
 			}
 			getReceipt := ledger.GetReceipt
 			if isEnding {
@@ -210,7 +242,7 @@ The receipt is verified before it is written. It reveals this transfer and no ot
 	connection.AddFlags(command)
 	addFirmFlag(command, &key.Firm, "`ID` of the paying firm: 3 for account F3-1042")
 	command.Flags().Uint64Var(&trustedHeight, "checkpoint", 0, "`height` of the verifier's state file; adds the proof that its 'verify receipt --state' may need")
-	command.Flags().BoolVar(&isEnding, "ending", false, "prove the entry that ended the reservation or queued payment with this ID")
+	command.Flags().BoolVar(&isEnding, "ending", false, "prove the entry that ended the reservation or queued payment with this ID (default: if that has settled it)")
 	command.Flags().StringVar(&outputFile, "out", "", "new `file` for the receipt (default: standard output)")
 	return command
 }
