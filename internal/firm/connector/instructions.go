@@ -36,6 +36,8 @@ type instruction struct {
 	paymentDeadlines
 	// statedDeadline, unless zero, is that of a pending transfer that a JSON request states.
 	statedDeadline protocol.Time
+	// referenceKeys is set for an ISO 20022 payment or return.
+	referenceKeys lookup.ReferenceKeys
 	// markerID is set for a resubmission.
 	markerID protocol.TransferID
 	// payment is set once the instruction has an outcome or an attempt.

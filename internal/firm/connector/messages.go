@@ -169,7 +169,7 @@ func (c *Connector) convertMessage(call *call, message *iso20022.Message, fault 
 			submitted.refusal = finality.ConvertReason(reason)
 		}
 		if submitted.plaintext != nil {
-			submitted.origin = describeOrigin(transaction)
+			submitted.origin, submitted.referenceKeys = describeOrigin(transaction), lookup.ComputeReferenceKeys(&transaction.References)
 			c.finder.References.ObserveTransaction(transaction)
 		}
 		return nil

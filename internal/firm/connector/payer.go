@@ -30,8 +30,9 @@ const (
 
 // payment is one attempt to give an instruction a position. Concurrent retries share it.
 type payment struct {
-	transfer    protocol.Transfer
-	fingerprint customerdata.Fingerprint
+	transfer      protocol.Transfer
+	fingerprint   customerdata.Fingerprint
+	referenceKeys lookup.ReferenceKeys
 	paymentDeadlines
 	admission *admission
 	// submitOffset is for telemetry.Request.RecordLastOutcome.
@@ -237,9 +238,10 @@ func (p *payer) openPayment(admitted *admission, in *instruction) *payment {
 		// Another connector may settle the content of in first, or may have done so.
 		return newFinishedPayment(finality.NewFailure(finality.CodeKeyInUse, "a payment with the same key and other content is in progress"))
 	}
-	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, paymentDeadlines: in.paymentDeadlines, admission: admitted, done: make(chan struct{})}
+	opened := &payment{transfer: in.transfer, fingerprint: in.fingerprint, referenceKeys: in.referenceKeys, paymentDeadlines: in.paymentDeadlines, admission: admitted, done: make(chan struct{})}
 	p.open[in.transfer.ID], in.hasOpenedPayment = opened, true
 	p.addOpenDebit(in.transfer.Debit, in.transfer.Amount)
+	p.finder.OpenReferences.Add(in.referenceKeys, 1)
 	return opened
 }
 
@@ -261,6 +263,7 @@ func (p *payer) finishPayment(finished *payment, result finality.Outcome) {
 	}
 	p.mutex.Lock()
 	delete(p.open, transfer.ID)
+	p.finder.OpenReferences.Add(finished.referenceKeys, -1)
 	p.addOpenDebit(transfer.Debit, -transfer.Amount)
 	finished.setOutcome(result)
 	p.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -284,6 +285,36 @@ func TestForwardedPaymentDoesNotAnswerForAPreviousLegThatHasYetToArrive(t *testi
 			intermediary.requireStatuses(buildPlainStatusRequest(references+"<ClrSysRef>"+position+"</ClrSysRef>"), "RJCT AM04")
 			f.newConnector(0).sendForPosition(editMessage(buildLeg("AAAAUS33", buildAgent("InstdAgt", "<BICFI>BBBBUS33</BICFI>"), "5"), "M1", "IN"), "ACSC")
 			intermediary.requireStatuses(buildPlainStatusRequest(references), "RJCT AM04")
+		}
+	})
+}
+
+func TestEarlierPaymentDoesNotAnswerForOneThatTheConnectorIsSending(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var releaseTime atomic.Int64
+		payer := f.newInterceptedConnector(0, func(request *http.Request) error {
+			if request.URL.Path == "/v1/transactions" {
+				time.Sleep(time.Until(time.UnixMilli(releaseTime.Load())))
+			}
+			return nil
+		})
+		for index, test := range [][2]string{{"BBBBUS33", "ACSC"}, {"CCCCUS33", "RJCT AC03"}} {
+			buildAttempt := func(number int, creditorBIC string) string {
+				return editMessage(buildCreditTransfer(buildTransaction(2*index+number, "5")), "BBBBUS33", creditorBIC,
+					fmt.Sprintf("<EndToEndId>E%d</EndToEndId>", 2*index+number), fmt.Sprintf("<InstrId>I%d</InstrId><EndToEndId>E%[1]d</EndToEndId><TxId>T%[1]d</TxId>", index))
+			}
+			payer.requireStatuses(buildAttempt(0, test[0]), test[1])
+			releaseTime.Store(time.Now().Add(3 * time.Second).UnixMilli())
+			payer.requireStatusesAt("/v1/iso20022?wait_ms=0", buildAttempt(1, "BBBBUS33"), "PDNG")
+			for _, expected := range []string{"PDNG NARR", "CH21"} {
+				for _, format := range []string{"<OrgnlTxId>T%d</OrgnlTxId>", "<OrgnlEndToEndId>E%d</OrgnlEndToEndId>", "<OrgnlInstrId>I%d</OrgnlInstrId>"} {
+					references := buildOriginalGroup("M1") + fmt.Sprintf(format, index)
+					payer.requireStatuses(buildPlainStatusRequest(references), expected)
+					payer.requireStatuses(buildRecall(buildRecallTransaction("C1", references)), "PDNG "+strings.TrimPrefix(expected, "PDNG "))
+				}
+				payer.requireStatuses(buildPlainStatusRequest("<OrgnlUETR>"+formatUETR(2*index)+"</OrgnlUETR>"), test[1])
+				time.Sleep(8 * time.Second)
+			}
 		}
 	})
 }

@@ -55,14 +55,15 @@ func (s Set) ReadRegistries(ctx context.Context) []*client.Registry {
 	return registries
 }
 
-// IsAnyReady reports whether a fallback accepts the connector's access key, and can deliver transactions.
+// IsAnyReady reports whether a fallback answers reads, accepts the connector's access key, and can deliver transactions.
 func (s Set) IsAnyReady(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan bool, len(s))
 	for index := range s {
 		go func() {
-			results <- s[index].Get(ctx, "/v1/versions", nil, new(client.Versions)) == nil && s[index].Get(ctx, "/readyz", nil, new(client.Health)) == nil
+			isAnswered := func(path string, result any) bool { return s[index].Get(ctx, path, nil, result) == nil }
+			results <- isAnswered("/v1/status", new(client.Status)) && isAnswered("/v1/versions", new(client.Versions)) && isAnswered("/readyz", new(client.Health))
 		}()
 	}
 	for range s {

@@ -56,8 +56,9 @@ type Finder struct {
 	// bulkLookups is separate because a validator of release 0.5 does not report that a bulk lookup needs its archive, so one may hold its permit until its timeout.
 	bulkLookups *permits.Pool
 	// lastReadTime is that of the latest lookup that a validator answered.
-	lastReadTime atomic.Pointer[time.Time]
-	References   *referenceIndex
+	lastReadTime   atomic.Pointer[time.Time]
+	References     *referenceIndex
+	OpenReferences OpenReferences
 	// originals has the records of PrefetchOriginals.
 	originals *recent.Map[protocol.TransferKey, *client.TransferRecord]
 }

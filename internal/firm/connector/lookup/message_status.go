@@ -102,6 +102,9 @@ func (f *Finder) applyOwnPayments(ctx context.Context, caller *tokens.Token, res
 		if len(matches) > 1 && !matches[0].isOfOtherMessage(stated) {
 			return answerCertain, nil
 		}
+	case errors.Is(err, errOpenSubject):
+		finality.ApplyOutcome(status, finality.NewFailure(finality.CodeKeyInUse, "%v", err))
+		return answerCertain, nil
 	case errors.Is(err, errIndexIncomplete) || errors.Is(err, errUnreadableSubject):
 		finality.ApplyOutcome(status, finality.NewFailure(client.CodeUnavailable, "%v", err))
 		// Only the index shows whether an own payment has the generated TxId of a received one.

@@ -225,6 +225,8 @@ func (f *Finder) findPayments(ctx context.Context, s *search) ([]*Payment, error
 		matches = filterPayments(matches, isAtPosition)
 	} else if err == nil && !s.isComplete(matches) {
 		var unreadablePayers []protocol.FirmID
+		// In the other order, a payment that finishes between the two reads would be in neither.
+		isOpen := f.OpenReferences.mayMatch(&stated.References)
 		err = addMatches(func() (indexedKeys []protocol.TransferKey, err error) {
 			indexedKeys, unreadablePayers, err = f.References.FindKeys(ctx, &stated.References, s.payers)
 			return indexedKeys, err
@@ -232,6 +234,8 @@ func (f *Finder) findPayments(ctx context.Context, s *search) ([]*Payment, error
 		// A payment that the index could not decrypt may match too. Another firm's must not block this payer's returns.
 		if err == nil && slices.ContainsFunc(matches, func(found *Payment) bool { return slices.Contains(unreadablePayers, found.Key.Firm) }) {
 			err = errUnreadableSubject
+		} else if err == nil && isOpen && len(matches) == 1 && matches[0].Key.Firm == f.Firm && !f.IsOpen(matches[0].Key.ID) {
+			err = errOpenSubject
 		}
 	}
 	if err != nil {
