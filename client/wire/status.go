@@ -140,4 +140,6 @@ type BeaconStatus struct {
 	// KeyHash names the key that signs the next seed, and IsAbandoned says that this validator has given it up.
 	KeyHash     protocol.Hash `json:"key_hash,omitzero"`
 	IsAbandoned bool          `json:"abandoned,omitzero"`
+	// LacksShares reports that the validator's key directory lacks its firm's shares of the current or next key.
+	LacksShares bool `json:"shares_missing,omitzero"`
 }

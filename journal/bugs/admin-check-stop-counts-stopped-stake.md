@@ -7,3 +7,5 @@
 **Fix.** It subtracts every stopped node's validator. It costs nothing.
 
 **Test.** `TestStopDecision`.
+
+The same tester read that the check also let the only validator with the firm's beacon shares stop. The diagnosis now has `beacon.shares_missing`, and the check refuses that stop.

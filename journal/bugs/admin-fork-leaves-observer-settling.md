@@ -10,3 +10,5 @@ Its public blocks remain, since they prove the fork. The procedure names observe
 **Cost.** Reconciling the two histories needs `--allow-stale`. A restarted node serves stored outcomes until it has found the fork again.
 
 **Test.** `TestForkedValidatorConfirmsNoOutcomeButServesItsBlocks`.
+
+The same tester read that a stalled observer searched only its first validator for a fork. It now draws one at random, which `TestObserverSearchesEveryValidatorForAFork` checks.

@@ -33,6 +33,6 @@ All 2,584 settled, and the payer's balance fell by exactly their sum.
 
 ## Not covered
 
-- `check-stop` does not count beacon shares. It assumes that the firm's remaining validators have them, which `DovetailBeaconSharesMissing` monitors.
+- `check-stop` does not count other firms' beacon shares. It only keeps one validator that has the firm's own.
 - Rotation trusts the exit status of the install program. No route shows which key sets a validator has.
 - The dashboard's queries ran against Prometheus 2.42. Its layout was not opened in Grafana.

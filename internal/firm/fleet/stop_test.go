@@ -74,6 +74,10 @@ func TestStopDecision(t *testing.T) {
 		{"observer has an alias of the stopped validator", func(c *stopCheck) { c.followAlias(new(protocol.ValidatorID(0))) }, "observer o would have no healthy validator"},
 		{"observer has an alias of another validator", func(c *stopCheck) { c.followAlias(new(protocol.ValidatorID(1))) }, ""},
 		{"observer has an unknown validator", func(c *stopCheck) { c.followAlias(nil) }, "observer o would have no healthy validator"},
+		{"one remaining validator lacks the shares", func(c *stopCheck) { c.statuses[1].Diagnosis.Beacon.LacksShares = true }, ""},
+		{"only the stopped validator has the shares", func(c *stopCheck) {
+			c.statuses[1].Diagnosis.Beacon.LacksShares, c.statuses[2].Diagnosis.Beacon.LacksShares = true, true
+		}, "no remaining validator has the firm's beacon shares"},
 		{"last ingress", func(c *stopCheck) { c.statuses[1].Problem, c.statuses[2].Problem = "down", "down" }, "no healthy validator would remain"},
 		{"another firm's validator", func(c *stopCheck) { *c.statuses[2].Diagnosis.Validator = 4 }, "v2 to firm 1, expected one firm"},
 		{"another firm's stopped validator", func(c *stopCheck) { *c.statuses[0].Diagnosis.Validator = 4 }, "25.0% of stake"},

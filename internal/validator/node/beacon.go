@@ -11,6 +11,7 @@ import (
 
 // describeBeaconKey names the key that signs the next seed, and says whether the ledger waits for it.
 func (n *node) describeBeaconKey(diagnosis *client.Diagnosis, status consensus.Status) {
+	diagnosis.Beacon.LacksShares = n.lacksShares()
 	height := n.ledger.Head().Header.Height
 	set, err := n.sets.getForHeight(height)
 	if err != nil {

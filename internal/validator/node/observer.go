@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -219,11 +220,11 @@ func (o *observer) getConsortiumTime() time.Time { return o.options.WallClock() 
 
 func (o *observer) releaseLedger() {}
 
+// drawReachablePeers draws at random, so that one validator cannot hide a fork.
 func (o *observer) drawReachablePeers(count int) (indexes []protocol.ValidatorID) {
-	for _, link := range o.validators.ListLinks() {
-		if link.Err == nil && len(indexes) < count {
-			indexes = append(indexes, protocol.ValidatorID(link.Index))
-		}
+	links := o.validators.ListAnswering()
+	for _, position := range rand.Perm(len(links))[:min(count, len(links))] {
+		indexes = append(indexes, protocol.ValidatorID(links[position].Index))
 	}
 	return indexes
 }

@@ -52,7 +52,6 @@ func (c *Config) validateRole() error {
 	}{
 		{"key_directory", c.KeyDirectory != ""}, {"peer_address", c.PeerAddress != ""}, {"bootstrap_peers", len(c.BootstrapPeers) > 0},
 		{"site", c.Site != ""}, {"send_bytes_per_second", c.SendBytesPerSecond != 0}, {"observer_keys", len(c.ObserverKeys) > 0},
-		{"trust_clock", c.TrustClock},
 	} {
 		if field.isSet {
 			return fmt.Errorf("%s: applies only to a validator, and the key observer makes this an observer; remove one of the two", field.key)

@@ -104,6 +104,19 @@ func TestFalseHaltDoesNotKeepAnObserverAvailable(t *testing.T) {
 	require.ExpectFailure(t, "observer-believes-false-halt", violation)
 }
 
+func TestObserverSearchesEveryValidatorForAFork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newTestObserver(t, slices.Repeat([]upstreamtest.Validator{{GetReport: func() api.Report { return api.Report{} }}}, 2)...)
+		isDrawn := make(map[protocol.ValidatorID]bool)
+		for range 100 {
+			isDrawn[o.drawReachablePeers(1)[0]] = true
+		}
+		if len(isDrawn) != 2 {
+			t.Errorf("100 searches asked the validators %v, expected both", isDrawn)
+		}
+	})
+}
+
 // buildEvidence returns two priorities that name accused, with the signatures of signer.
 func buildEvidence(accused, signer protocol.ValidatorID) client.Evidence {
 	secrets := ledgertest.GetNetwork()
