@@ -55,7 +55,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} closes API connections because its {{ $labels.pool }} pool is full"
       - alert: DovetailTransfersRejected
-        expr: rate(dovetail_entries_total{result!="settled"}[5m]) > 10
+        expr: rate(dovetail_entries_total{result!~"settled|reserved|voided|timed_out|queued|cancelled|delivered"}[5m]) > 10
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -143,4 +143,4 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has no synchronized clock, so it cannot end a halt of all validators"
+          summary: "{{ $labels.instance }} has no synchronized clock"

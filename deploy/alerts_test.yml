@@ -14,6 +14,12 @@ tests:
       - { series: 'dovetail_oldest_pending_transfer_age_seconds{instance="v0"}', values: 3x20 }
       - { series: 'dovetail_api_rejections_total{instance="v0", code="overloaded"}', values: 0+60x20 }
       - { series: 'dovetail_entries_total{instance="v0", result="settled"}', values: 0+240000x20 }
+      - { series: 'dovetail_entries_total{instance="v0", result="reserved"}', values: 0+1200x20 }
+      - { series: 'dovetail_entries_total{instance="v0", result="voided"}', values: 0+1200x20 }
+      - { series: 'dovetail_entries_total{instance="v0", result="timed_out"}', values: 0+1200x20 }
+      - { series: 'dovetail_entries_total{instance="v0", result="queued"}', values: 0+1200x20 }
+      - { series: 'dovetail_entries_total{instance="v0", result="cancelled"}', values: 0+1200x20 }
+      - { series: 'dovetail_entries_total{instance="v0", result="delivered"}', values: 0+1200x20 }
       - { series: 'dovetail_entries_total{instance="v0", result="insufficient_funds"}', values: 0+60x20 }
       - { series: 'dovetail_beacon_reachable_shares{instance="v0"}', values: 100x20 }
       - { series: 'dovetail_beacon_threshold_shares{instance="v0"}', values: 53x20 }
@@ -287,4 +293,4 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: { instance: v0, severity: warning }
-            exp_annotations: { summary: "v0 has no synchronized clock, so it cannot end a halt of all validators" }
+            exp_annotations: { summary: "v0 has no synchronized clock" }

@@ -144,6 +144,11 @@ func TestDevnetObserverServesCommandsConsoleAndMetrics(t *testing.T) {
 			t.Errorf("expected %q in:\n%s", expected, text)
 		}
 	}
+	for _, series := range []string{"\ndovetail_clock_synchronized ", `dovetail_round_phase_seconds_count{phase="applied"}`} {
+		if !strings.Contains(observer.readPage("/metrics"), series) {
+			t.Errorf("the observer's metrics lack %s", series)
+		}
+	}
 	upgradePattern := regexp.MustCompile("(?m)" + regexp.MustCompile(`until .* grep (?:-E )?'(.*)';`).FindStringSubmatch(readText(t, "../docs/upgrades.md"))[1])
 	for _, url := range n.urls {
 		if status := n.run("status --node %s", url); !upgradePattern.MatchString(status) {

@@ -107,7 +107,7 @@ func TestInvalidInventoryNamesTheCause(t *testing.T) {
 		{`"o1.example"`, `"o1.example", "follows": []`, "validators: has 0 URLs"},
 		{`"log_level": "warn"`, `"log_format": "warn"`, "log_format"},
 		{`"log_level": "warn"`, `"site": "a"`, "settings: site: cannot be set"},
-		{`"log_level": "warn"`, `"trust_clock": true`, `nodes[4] "o1": configuration: trust_clock: applies only to a validator`},
+		{`"log_level": "warn"`, `"send_bytes_per_second": 10000000`, `nodes[4] "o1": configuration: send_bytes_per_second: applies only to a validator`},
 		{`"log_level": "warn"`, `"operator_users": [` + strings.Repeat(`"a",`, 20000) + `"a"]`, "exceed the limit of 65536 bytes"},
 		{`"nodes": [`, `"nodes": [` + strings.Repeat("{},", maxNodeCount), "expected at most 2048"},
 		{inventoryText, `{"format_version": 1}`, `no element with the role "validator"`},

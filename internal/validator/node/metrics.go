@@ -146,6 +146,7 @@ func (n *replica) collectHealth(sink metricSink) {
 	diagnosis := n.role.Diagnose()
 	isReady := n.role.MayShowHead()
 	sink.addFlag("ready", readyHelp, isReady)
+	sink.addFlag("clock_synchronized", "1 if the kernel or the configuration confirms the wall clock.", n.options.IsClockSynchronized())
 	if isReady {
 		sink.addGauge("height", "Height of the latest applied block.", float64(n.ledger.Head().Header.Height))
 	}
@@ -170,7 +171,6 @@ func (c stateCollector) collectConsensus(sink metricSink) {
 	sink.addFlag("voting", votingHelp, status.IsVoting)
 	sink.addFlag("beacon_shares_missing", "1 if the key directory lacks the firm's beacon shares.", c.node.lacksShares())
 	sink.addGauge("priority_timeout_seconds", "Current wait for priorities.", status.PriorityTimeout.Seconds())
-	sink.addFlag("clock_synchronized", "1 if the kernel or the configuration confirms the wall clock.", c.node.options.IsClockSynchronized())
 	sink.addGauge("clock_offset_seconds", "Correction applied to the wall clock to follow peers.", status.ClockOffset.Seconds())
 	sink.addCounter("rounds", "Rounds decided, without catch-up.", counters.Rounds)
 	sink.addCounter("extra_period_rounds", "Rounds that needed a second period.", counters.ExtraPeriodRounds)

@@ -129,6 +129,7 @@ func (o *observer) applyBlock(ctx context.Context, block *protocol.CertifiedBloc
 		return fmt.Errorf("commit block %d: %w", header.Height, err)
 	}
 	o.metrics.observeTask("commit", startTime)
+	o.metrics.phases.WithLabelValues("applied").Observe(o.options.WallClock().Sub(time.UnixMilli(int64(header.Timestamp))).Seconds())
 	o.timeline.RecordBlock(header.Height, o.ledger.GetHeadTime())
 	o.logger.Debug("block applied", "height", header.Height, "entries", header.EntryCount, "batches", len(block.Manifest))
 	if head := o.ledger.Head(); head.Registry != parent.Registry {

@@ -117,6 +117,7 @@ test('the console shows pending transfers, at a validator and at an observer', {
       await context.test(`${name}: reservations and funds`, () => checkReservations(page, devnet, firm));
       await context.test(`${name}: queues`, () => checkQueue(page, devnet, firm));
       await context.test(`${name}: messages`, () => checkMessage(page, devnet, firm));
+      await context.test(`${name}: latency`, () => waitForText(page, '#latency-chart', /latency: [\d.,]+ ms/));
       await context.test(`${name}: returns`, () => checkReturn(page, devnet, firm));
     }
     await context.test('available funds are those of the commands', () => checkAvailableFunds(page));
