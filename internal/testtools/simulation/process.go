@@ -74,6 +74,8 @@ type process struct {
 	isCatchingUp  bool
 	// silentCheckCount counts the consecutive outage checks that found no quorum.
 	silentCheckCount int
+	// silentCheckCounts counts those that have not heard a peer.
+	silentCheckCounts map[protocol.ValidatorID]int
 }
 
 func (p *process) readClocks() consensus.Instant {
@@ -92,7 +94,7 @@ func (p *process) start() {
 		return
 	}
 	p.timerAt, p.unsyncedRecord, p.catchUpHeight, p.isCatchingUp = consensus.Never, nil, 0, false
-	p.heldBatches = make(map[protocol.Hash]bool)
+	p.heldBatches, p.silentCheckCounts = make(map[protocol.Hash]bool), make(map[protocol.ValidatorID]int)
 	p.backups = append(p.backups, p.disk)
 	config := consensus.Config{
 		Network:         p.network,

@@ -66,6 +66,7 @@ type Core struct {
 	seed       seedState
 	timing     timing
 	suspension suspension
+	absence    absence
 	inherited  inheritedWaits
 	clock      clock
 	lag        lagState
@@ -103,7 +104,6 @@ func New(config Config, now Instant) (*Core, error) {
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(config.Parameters.GetRoundInterval(&config.Head.Header)),
 		suspension:      suspension{nextReturnTimes: make(map[protocol.ValidatorID]time.Duration)},
-		overlap:         overlapState{startedRounds: make(map[protocol.Hash]uint64)},
 		failures:        make(map[protocol.ValidatorID]int),
 		now:             now.Monotonic,
 	}
@@ -129,6 +129,7 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 	case MessageReceived:
 		c.counters.ReceivedMessages[e.Message.Kind()]++
 		c.counters.ReceivedBytes[e.Message.Kind()] += uint64(e.Size)
+		c.absence.addSender(e.From)
 		c.handleMessage(e)
 	case RecordSaved:
 		c.handleRecordSaved(e)
@@ -140,6 +141,8 @@ func (c *Core) Handle(now Instant, event Event) []Action {
 		// The outage has probably lost the proposals, and its end should not wait for ticks.
 		c.current.period.maxTickWait = 0
 		clear(c.timing.executionStarts) // Their durations would include it.
+	case PeersSilent:
+		c.absence.setSilentPeers(e.Peers)
 	case BlockApplied:
 		if e.Block.Header.Height == c.current.number {
 			c.setHead(e.Block)

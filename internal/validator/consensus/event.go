@@ -65,6 +65,12 @@ type BlockApplied struct {
 // may drop it. It affects only timers.
 type QuorumSilent struct{}
 
+// PeersSilent lists all peers from which no packets have arrived for seconds. The driver repeats it, and may drop it. It affects only timers.
+type PeersSilent struct {
+	Peers []protocol.ValidatorID
+}
+
+func (PeersSilent) isEvent()     {}
 func (QuorumSilent) isEvent()    {}
 func (Tick) isEvent()            {}
 func (MessageReceived) isEvent() {}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -20,8 +19,8 @@ const maxOverlapPeriodAge = 30 * time.Second
 type overlapState struct {
 	// rounds[0] runs on a block of the current round, and each further one on a block of the one before.
 	rounds []*round
-	// startedRounds has the number of each round that has run here, by its parent's hash.
-	startedRounds map[protocol.Hash]uint64
+	// lastSelectionRound is the highest round in which the validator may have used a seat, on any parent.
+	lastSelectionRound uint64
 	// earlyBlock is the block of the early prepare vote, until its parent's height is applied, or nil. It outlives its round.
 	earlyBlock *retainedBlock
 	// lastPipelinedRound is the highest round that has run here with isPipelined, or 0.
@@ -122,7 +121,6 @@ func (c *Core) advanceOverlap() {
 				return
 			}
 			o.rounds = append(o.rounds[:depth], c.newRound(parent.body, parent.hash))
-			o.startedRounds[parent.hash] = previous.number + 1
 		}
 		r := o.rounds[depth]
 		c.advanceSelection(r)
@@ -153,7 +151,6 @@ func (c *Core) enterRound(head *protocol.Block, hash protocol.Hash) {
 	} else {
 		c.current, o.rounds = c.newRound(head, hash), nil
 	}
-	maps.DeleteFunc(o.startedRounds, func(_ protocol.Hash, number uint64) bool { return number <= c.current.number })
 }
 
 // settleEarlyPrepare follows a change of the head. An early prepare vote under the head is the vote of period 0, also

@@ -80,6 +80,27 @@ func (f *fixture) expectPrepared(proposal *consensus.Proposal, isExpected bool, 
 	}
 }
 
+func TestRoundThatIsRepeatedOnAnotherParentUsesOnlyFreshSeats(t *testing.T) {
+	f, parent := newLockedFixture(t)
+	f.hasNoSeats = false
+	f.receive(1, f.viewChildOf(parent).buildProposal(initialWall+1))
+	f.wait(time.Second)
+	expectSent[*consensus.CommitteeVote](f, true, "on the first parent")
+	f.takeActions()
+	other := f.lockInNextPeriod(nil)
+	f.receive(1, f.viewChildOf(other).buildProposal(initialWall+2))
+	f.wait(time.Second)
+	if isOnOther := func(vote *consensus.CommitteeVote) bool { return vote.Priority.Parent == other.Priority.Block }; slices.ContainsFunc(listSent[*consensus.CommitteeVote](f), isOnOther) {
+		t.Error("a committee seat is used again on the second parent")
+	}
+	f.takeActions()
+	f.applyProposal(other)
+	if f.hasBuildAction() {
+		t.Error("a proposer seat is used again on the second parent")
+	}
+	expectSent[*consensus.TimeoutVote](f, true, "once the second parent is applied")
+}
+
 func TestTwoRoundsRunOnCommitteeQuorumsWithEveryAncestor(t *testing.T) {
 	f := newVotingPipelinedFixture(t)
 	chain := []*consensus.Proposal{f.buildProposal(initialWall)}

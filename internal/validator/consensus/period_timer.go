@@ -132,14 +132,23 @@ func (t *periodTimer) getTickTime(tick uint8, period uint32, isSelecting, hasLas
 	return t.end - t.timers.stakeVote/2 // A timely round sends no tick.
 }
 
-// isTimeoutDue reports whether the timer, the ticks and the extension of p have ended.
+// isTimeoutDue reports whether the timer, the ticks and the extension of p, which is the current period, have ended.
 func (c *Core) isTimeoutDue(p *period) bool {
+	isBlocked := c.isBlockedByRestart()
+	// The next period has fresh seats, which no choice of the parent affects.
+	isSpent := p.isVotingSuppressed && !p.prepare.isCast
+	if isSpent || isBlocked && p.Period <= lastSkippedPeriod {
+		return true
+	}
 	if !p.hasTimers || !c.pollTimer(p.end) {
 		return false
 	}
 	p.hasExpired = true
 	if !c.clock.isSet {
 		return false // The next period would fail too, and late periods have small blocks and extensions.
+	}
+	if isBlocked {
+		return true
 	}
 	end := p.delayUntilTick(p.end, lastTick)
 	if !c.pollTimer(end) {

@@ -63,6 +63,9 @@ func (c *Core) advanceSelection(r *round) {
 	}
 	maySign := c.mayVote(r) && !r.period.isVotingSuppressed
 	quorum := c.findQuorum(r)
+	if maySign && (quorum != nil || c.hasReached(r.period.start)) {
+		c.overlap.lastSelectionRound = max(c.overlap.lastSelectionRound, r.number)
+	}
 	if quorum == nil {
 		for _, early := range r.period.quorums {
 			c.scheduleTick(r.period.getStepStart(early.Quorum.Step))
@@ -242,7 +245,12 @@ func (c *Core) addCandidate(r *round, message *Priority, seats Seats) *candidate
 	}
 	// The local priority crosses no link, so it is a sample only for a validator that needs no peer.
 	isRepresentative := !r.epoch.isSelf(message.Proposer) || r.epoch.isQuorum(r.epoch.self.Stake)
-	if p.Period == 0 && added.rank < runnerUpRank && isRepresentative && !c.buffer.isReplaying {
+	switch {
+	case p.Period > 0 || added.rank >= runnerUpRank || !isRepresentative:
+	case c.buffer.isReplaying:
+		p.earlyPriorityCount++
+	default:
+		p.hasDelaySample = true
 		c.timing.addPriorityDelay(c.now - p.start)
 	}
 	return added

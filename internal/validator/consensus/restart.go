@@ -71,21 +71,27 @@ func (c *Core) mayTimeOut(r *round) bool {
 // mayVote reports whether the period of r is beyond every period in which the validator may have voted
 // before its restart.
 func (c *Core) mayVote(r *round) bool {
-	fence, roundPeriod := c.restart.fence, r.period.RoundPeriod
+	return c.mayTimeOut(r) && !c.isFenced(c.restart.fence, r.period.RoundPeriod)
+}
+
+// isFenced reports whether a validator with fence signs only a timeout in roundPeriod, which is not before fence.
+func (c *Core) isFenced(fence, roundPeriod RoundPeriod) bool {
 	// The validator may have been in the round after the fence. If that is pipelined, a lock there does not show that
 	// a quorum was too, so the rounds that overlap it count as well.
 	lastRound := fence.Round + 1
 	if c.overlap.lastPipelinedRound >= lastRound {
 		lastRound += maxOverlappingRounds
 	}
-	isFenced := roundPeriod.Round == fence.Round && roundPeriod.Period <= fence.Period+1 ||
+	return roundPeriod.Round == fence.Round && roundPeriod.Period <= fence.Period+1 ||
 		roundPeriod.Round <= lastRound && roundPeriod.Period == 0
-	return c.mayTimeOut(r) && !isFenced
 }
 
 func (c *Core) handleStatusRequest(from protocol.ValidatorID, m *StatusRequest) {
 	s := &c.restart
 	if !m.IsReaction {
+		if m.Nonce != (Nonce{}) {
+			c.absence.addRestart(from, c.current.period.RoundPeriod)
+		}
 		c.clock.prober.hasPeerRestarted = true
 		c.suspension.addReturn(c.now, c.current.period.Period >= firstLongPeriod || c.inherited.extension > 0, c.current.epoch, from)
 	}

@@ -36,7 +36,7 @@ type period struct {
 	// justification is the quorum for the previous period with the lowest reported lock rank. It is nil in
 	// period 0, and in a period that was entered on its own PrepareQuorum.
 	justification *TimeoutQuorum
-	// isVotingSuppressed forbids priorities and committee votes, because some may have been signed already.
+	// isVotingSuppressed forbids priorities and committee votes, because the period has run on another parent, which revealed its seats.
 	isVotingSuppressed bool
 
 	periodTimer
@@ -49,6 +49,9 @@ type period struct {
 	proposer   proposerState
 	candidates []*candidate // best priority first
 	runnersUp  []*Priority  // unverified, each from its own proposer
+	// earlyPriorityCount counts the best priorities that arrived before the local start, and hasDelaySample means that one arrived after it.
+	earlyPriorityCount int
+	hasDelaySample     bool
 
 	steps       [protocol.MaxCommitteeStep + 1]committeeStep
 	quorums     []*CommitteeQuorum
@@ -135,7 +138,7 @@ func (c *Core) newRound(parent *protocol.Block, parentHash protocol.Hash) *round
 	}
 	r.period = &period{
 		RoundPeriod:        RoundPeriod{Round: r.number},
-		isVotingSuppressed: c.overlap.startedRounds[parentHash] > 0,
+		isVotingSuppressed: r.number <= c.overlap.lastSelectionRound,
 		periodTimer:        newPeriodTimer(c.clock.computeRoundStart(parent.Header.NextRoundTime, c.parameters.GetRoundInterval(&parent.Header)), 0, r.epoch.rules),
 	}
 	c.buffer.needsReplay = true
@@ -152,6 +155,12 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	if previous != nil {
 		if commitPeriod := head.Certificate.CommitPeriod; commitPeriod > previous.period.Period {
 			c.countMissedPeriods(commitPeriod)
+		}
+		// A validator that starts every round after its peers would otherwise keep the estimate that makes it do so.
+		if p := previous.period; previous.isApplying && !p.hasDelaySample {
+			for range p.earlyPriorityCount {
+				c.timing.addPriorityDelay(0)
+			}
 		}
 		if block := previous.findBlock(hash); block != nil && block.arrivalTime != nil {
 			c.clock.addSample(head.Header.Timestamp, previous.parent.Header.Timestamp, *block.arrivalTime)
