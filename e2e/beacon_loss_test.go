@@ -8,6 +8,7 @@ import (
 
 	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
+	"github.com/dovetail-clearing/dovetail/verify"
 )
 
 func TestLedgerResumesAfterAllSharesOfAnApprovedBeaconKeyAreLost(t *testing.T) {
@@ -54,6 +55,16 @@ func TestLedgerResumesAfterAllSharesOfAnApprovedBeaconKeyAreLost(t *testing.T) {
 	}
 	if later := parameters.GetFirstHeight(parameters.GetEpoch(height) + 3); isFallback(lastHeight) || !isFallback(lastHeight+1) || isFallback(later) {
 		t.Errorf("expected the fallback seed at height %d, and the beacon's seed at heights %d and %d", lastHeight+1, lastHeight, later)
+	}
+	// No proposer can compute that seed in advance: it is a signature under the new key, which the shares of no earlier key give.
+	laterEpoch, reader := parameters.GetEpoch(height)+3, n.newReader(n.urls[3])
+	seed := require.Value(reader.GetBlock(newContext(t), parameters.GetFirstHeight(laterEpoch))).Header.SeedSignature
+	accumulator := require.Value(reader.GetBlock(newContext(t), parameters.GetLastHeight(laterEpoch-1))).Header.SeedAccumulator
+	for _, keyEpoch := range []uint64{0, laterEpoch - 2, laterEpoch - 1} {
+		set := require.Value(verify.NewValidatorSet(n.genesis.Hash(), require.Value(reader.GetSnapshot(newContext(t), keyEpoch)), nil))
+		if err := verify.VerifySeed(set, laterEpoch, accumulator, seed); (err == nil) != (keyEpoch == laterEpoch-1) {
+			t.Errorf("the seed of epoch %d gives %v under the beacon key of epoch %d, expected only the new key to verify it", laterEpoch, err, keyEpoch)
+		}
 	}
 	n.verifyLedger()
 	n.run("transfer receipt --devnet net --firm 0 --out receipt.json %s", fallback.ID)
