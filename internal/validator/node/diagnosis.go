@@ -84,6 +84,7 @@ func (n *node) runMonitor(ctx context.Context) error {
 			isCutOff = protocol.IsStakeQuorum(reachability.TotalStake-reachability.ReachableStake, reachability.TotalStake)
 			hasQuorum = protocol.IsStakeQuorum(reachability.ReachableStake, reachability.TotalStake)
 			reachableStake, totalStake = reachability.ReachableStake, reachability.TotalStake
+			n.reportSilentPeers(reachability.UnreachableValidators)
 		}
 		if isCutOff {
 			lastCutOffTime = time.Now()
@@ -109,9 +110,24 @@ func (n *node) reportSilentQuorum(totalStake uint64) {
 	if !n.isGateOpen.Load() || protocol.IsStakeQuorum(totalStake-silentStake, totalStake) {
 		return
 	}
+	n.offerEvent(consensus.QuorumSilent{})
+}
+
+// reportSilentPeers tells a running core which of unreachable cannot vote. A peer behind a slow link fails probes too, but its
+// packets keep arriving.
+func (n *node) reportSilentPeers(unreachable []protocol.ValidatorID) {
+	if n.isGateOpen.Load() && time.Since(n.startTime) >= minOutageSilence {
+		n.offerEvent(consensus.PeersSilent{Peers: slices.DeleteFunc(unreachable, func(id protocol.ValidatorID) bool {
+			return time.Since(n.transport.GetPeerStatus(id).LastHeard) < minOutageSilence
+		})})
+	}
+}
+
+// offerEvent delivers an event that the next check repeats, unless the core is busy.
+func (n *node) offerEvent(event consensus.Event) {
 	select {
-	case n.events <- consensus.QuorumSilent{}:
-	default: // The next check repeats the event.
+	case n.events <- event:
+	default:
 	}
 }
 
@@ -153,6 +169,9 @@ func (n *node) Diagnose() client.Diagnosis {
 	} else if count := n.transport.CountUnknownKeySources(); count > 0 && !protocol.IsStakeQuorum(diagnosis.ReachableStake, diagnosis.TotalStake) {
 		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("Handshakes from %d addresses have transport keys that are unknown here. "+
 			"This validator asks their senders to prove a later validator set. If validators were added while it was down and it does not rejoin, add one of them to bootstrap_peers.", count))
+	}
+	if wait := n.syncs.getLongestWait(); wait >= minStallTime {
+		diagnosis.Causes = append(diagnosis.Causes, fmt.Sprintf("A sync of this validator's data_directory has not returned for %v, and its votes wait for the disk.", wait.Round(time.Second)))
 	}
 	if status.ClockConflict != "" {
 		diagnosis.Causes = append(diagnosis.Causes, status.ClockConflict)

@@ -31,6 +31,7 @@ type node struct {
 	syncer      *catchup.Syncer
 	candidates  *candidates
 	seeds       *seedFile
+	syncs       *syncMonitor
 
 	messages *messageQueue
 	events   chan consensus.Event
@@ -77,7 +78,10 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 	if err != nil {
 		return fmt.Errorf("key_directory: %w", err)
 	}
+	syncs := &syncMonitor{FS: options.FS, directory: config.DataDirectory}
+	options.FS = syncs
 	n := &node{
+		syncs:          syncs,
 		candidates:     newCandidates(),
 		siteBroadcasts: siteBroadcasts{keyOffset: uint64(mathrand.Uint32())},
 		seeds:          newSeedFile(options.FS, config.DataDirectory),

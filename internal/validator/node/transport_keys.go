@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const keyReloadInterval = 5 * time.Second
@@ -19,6 +21,7 @@ func (n *node) setTransportKeys(transportKeys [][32]byte) error {
 }
 
 // runKeyReload lets a validator without recent blocks connect to its peers if its own rotation is in the blocks that it lacks.
+// It returns errReopen if the keys for the current epoch arrive late, because consensus loads an epoch's keys once.
 func (n *node) runKeyReload(ctx context.Context) error {
 	for sleep(ctx, keyReloadInterval) {
 		if !n.isStalled() {
@@ -27,8 +30,20 @@ func (n *node) runKeyReload(ctx context.Context) error {
 		if err := n.addTransportKeys(); err != nil {
 			return err
 		}
+		if n.hasUnusedKeys() {
+			n.logger.Warn("key_directory has this epoch's keys now, so the validator starts again")
+			return errReopen
+		}
 	}
 	return nil
+}
+
+// hasUnusedKeys reports whether the key directory has the keys of a current validator, although the node is none.
+func (n *node) hasUnusedKeys() bool {
+	current, directory := n.membership.Load(), n.keys.Load()
+	return current.validator == nil && slices.ContainsFunc(current.registry.Snapshot.Validators, func(validator protocol.Validator) bool {
+		return directory.Find(validator.Keys) != nil
+	})
 }
 
 // addTransportKeys gives the transport the keys that are new in the key directory. It removes none, so every session continues.

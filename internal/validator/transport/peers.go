@@ -198,6 +198,7 @@ func (t *Transport) SetPeers(peers []Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.listedPeers = merged
+	clear(t.introductions.unknownKeySources) // Their keys may be listed now, and the others repeat their handshakes.
 	t.rebuildPeers()
 }
 
