@@ -104,7 +104,9 @@ func (c *stopCheck) decide() *StopReport {
 	if report.RemainingStakePercent, err = c.checkStake(remaining); err != nil {
 		report.Reasons = append(report.Reasons, err.Error())
 	}
-	hasShares := func(status *NodeStatus) bool { return status.GetValidatorID() != nil && !status.Diagnosis.Beacon.LacksShares }
+	hasShares := func(status *NodeStatus) bool {
+		return status.GetValidatorID() != nil && !status.Diagnosis.Beacon.LacksShares
+	}
 	if !slices.ContainsFunc(remaining, hasShares) && slices.ContainsFunc(c.statuses, func(status *NodeStatus) bool { return c.isStopped(status.URL) && hasShares(status) }) {
 		report.Reasons = append(report.Reasons, "no remaining validator has the firm's beacon shares")
 	}
