@@ -5,7 +5,7 @@ A model tester found it. A design review by a model added that a false `rate_lim
 
 **Cause.** Each send started at the first validator, and the observer acted on that validator's outcome.
 
-**Fix.** A refusal or a result only moves the transaction to the next validator. An acknowledged one that no block takes in 10 s and 4 blocks goes to the validator after its recipient,
+**Fix.** A refusal or a result only moves the transaction to the next validator. An acknowledged one that no block takes in the blocks of 10 s goes to the validator after its recipient,
 which then gets submissions last for 10 minutes. An operation goes to every validator without that wait, in its own loop. The observer releases a transaction when its own ledger decides it, or when all validators call it final.
 
 **Cost.** A refused submission costs one request at each validator. In an overload that holds transfers for over 10 s, each further 10 s gives another validator a copy. The first payments at a validator that drops them take 10 s more.

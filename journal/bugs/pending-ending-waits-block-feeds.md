@@ -4,6 +4,6 @@
 
 **Cause.** Each wait held one of the 64 permits for feeds and lists.
 
-**Fix.** It holds none, like the wait for a position, and ends early under memory pressure in the same way. Each waiting request costs one index lookup for each block.
+**Fix.** It holds none, like the wait for a position, and ends early under memory pressure in the same way. Its first form had [a regression](change-ending-waits-starve-validator.md).
 
 **Test.** `TestWaitForAnEndingNeedsNoStream`.

@@ -123,10 +123,8 @@ func (s *Server) getFeed(c *call) error {
 // waitForNextBlock returns nil once a block follows height or ctx ends, unless the gate has closed meanwhile.
 // A feed that has started in the archive is live from here on.
 func (s *Server) waitForNextBlock(ctx context.Context, c *call, height uint64) error {
-	if c.streams != nil {
-		if err := c.setStreamClass(streamPages); err != nil {
-			return err
-		}
+	if err := c.setStreamClass(streamPages); err != nil {
+		return err
 	}
 	return c.runBlocking(func() error {
 		if _, err := s.ledger.WaitForHeight(ctx, height+1); errors.Is(err, query.ErrClosed) {

@@ -34,32 +34,17 @@ func (s *Server) waitForEnding(c *call, wait time.Duration) (*query.Entry, error
 	if !pending.Result.IsPending() {
 		return nil, newProblem(wire.CodeInvalidRequest, "ID %s has result %s; only a transfer with result reserved or queued has an ending", pending.Key.ID, pending.Result)
 	}
-	ctx, cancel := context.WithTimeout(c.request.Context(), wait)
-	defer cancel()
-	if wait > 0 {
-		// The wait holds no stream, so only the limits on requests bound it.
-		interrupted, finish := c.startLongPoll()
-		defer finish()
-		go func() {
-			select {
-			case <-interrupted:
-				cancel()
-			case <-ctx.Done():
-			}
-		}()
+	ended, unsubscribe := s.endings.subscribe(pending.Key)
+	defer unsubscribe()
+	ending, head, err := s.readEnding(c, pending.Key)
+	if errors.Is(err, blocklog.ErrNotFound) && wait > 0 && c.gateErr == nil {
+		s.waitForSignal(c, ended, wait)
+		ending, head, err = s.readEnding(c, pending.Key)
 	}
-	for {
-		ending, head, err := s.readEnding(c, pending.Key)
-		if !errors.Is(err, blocklog.ErrNotFound) {
-			return ending, err
-		}
-		if ctx.Err() != nil || c.gateErr != nil {
-			return nil, c.reportAbsence(head, "transfer %s of firm %d is still %s at height %d", pending.Key.ID, pending.Key.Firm, pending.Result, head.Header.Height)
-		}
-		if err := s.waitForNextBlock(ctx, c, head.Header.Height); err != nil {
-			return nil, err
-		}
+	if errors.Is(err, blocklog.ErrNotFound) {
+		return nil, c.reportAbsence(head, "transfer %s of firm %d is still %s at height %d", pending.Key.ID, pending.Key.Firm, pending.Result, head.Header.Height)
 	}
+	return ending, err
 }
 
 func (s *Server) getEnding(c *call) error {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dovetail-clearing/dovetail/client"
@@ -68,4 +69,24 @@ func TestPayeeCannotTellAnUnsettledQueuedPaymentFromAnUnusedID(t *testing.T) {
 		f.expectProblem(f.request(payee, path, nil), client.CodeForbidden)
 	}
 	expectEqual(t, "length of the payee's pending feed", len(decodeReply[client.PendingFeedPage](f, f.request(payee, "/v1/firms/1/pending-feed", nil)).Transfers), 0)
+}
+
+func TestWaitForAnEndingWakesOnlyForItsOwn(t *testing.T) {
+	f := newFixture(t)
+	queued := f.newBlockedPayment(99)
+	f.commitBlock(f.sign(farExpiry, queued))
+	var checkCount atomic.Int32
+	f.backend.update(func() { f.backend.afterFreshness = func() { checkCount.Add(1) } })
+	replies := make(chan reply)
+	go func() { replies <- f.get(fmt.Sprintf("/v1/transfers/0/%s/ending?wait_ms=60000", queued.ID)) }()
+	require.WaitUntil(t, "the request has arrived", func() bool { return checkCount.Load() > 0 })
+	for range 20 {
+		f.commitBlock()
+		f.get("/healthz") // It lets a woken request run.
+	}
+	f.commitBlock(f.sign(farExpiry, protocol.NewCancellation(f.newID(), &queued)))
+	expectEqual(t, "status", decodeReply[client.TransferRecord](f, <-replies).Status, client.StatusCancelled)
+	if count := checkCount.Load() - 20; count > 2 {
+		t.Errorf("the request has checked the gate %d times in 21 blocks, expected only before and after its wait", count)
+	}
 }

@@ -88,6 +88,7 @@ type Server struct {
 
 	limits      *limitTable
 	waiters     *waiterTable
+	endings     endingWaiters
 	diagnosis   diagnosisCache
 	connections *connectionTable
 	// submitWorkers parse transactions and check signatures. historyWorkers read and encode history.
@@ -118,6 +119,7 @@ func New(config Config) (*Server, error) {
 		}, []string{"code"}),
 		limits:         newLimitTable(config.FirmRate),
 		waiters:        newWaiterTable(config.Ledger),
+		endings:        endingWaiters{byKey: make(map[protocol.TransferKey]*endingWait)},
 		submitWorkers:  newWorkerPool(submitQueueTimeout),
 		historyWorkers: newWorkerPool(historyQueueTimeout),
 
@@ -175,6 +177,7 @@ func (s *Server) Serve(ctx context.Context, listeners ...*httplistener.Listener)
 	s.connections.configureServer(server)
 	var group sync.WaitGroup
 	group.Go(func() { s.waiters.run(ctx) })
+	group.Go(func() { s.endings.run(ctx, s.ledger) })
 	group.Go(func() { s.waiters.watchDelivery(ctx, s.backend.CheckDelivery) })
 	errs := make([]error, len(listeners))
 	for index, listener := range listeners {

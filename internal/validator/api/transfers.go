@@ -159,16 +159,21 @@ func (s *Server) waitForPosition(c *call, key protocol.TransferKey, wait time.Du
 	if _, _, err := s.readEntry(c, key); !errors.Is(err, blocklog.ErrNotFound) {
 		return err
 	}
+	s.waitForSignal(c, subscription.wake, wait)
+	return nil
+}
+
+// waitForSignal waits for at most wait, without a stream or a worker, and then updates the gate.
+func (s *Server) waitForSignal(c *call, signal <-chan struct{}, wait time.Duration) {
 	interrupted, finish := c.startLongPoll()
 	defer finish()
 	select {
-	case <-subscription.wake:
+	case <-signal:
 	case <-interrupted:
 	case <-time.After(wait):
 	case <-c.request.Context().Done():
 	}
 	s.updateGate(c)
-	return nil
 }
 
 // findTransfer returns the certified transfer that the path names.

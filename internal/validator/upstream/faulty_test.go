@@ -119,9 +119,11 @@ type headChain struct {
 
 func (c headChain) Head() *execution.Head { return c.store.Head() }
 
-// startForwarder runs a Forwarder on a ledger that gets an empty block every second while isHalted is false.
+// startForwarder runs a Forwarder on a ledger that gets an empty block in each round of a second while isHalted is false.
 func startForwarder(t *testing.T, validators *upstream.Validators, isHalted *atomic.Bool) (*upstream.Forwarder, ledgertest.Builder) {
-	store := require.Value(ledger.Open(memfs.New(), "/data", ledgertest.GetNetwork().Genesis, nil))
+	secrets, genesis := *ledgertest.GetNetwork(), *ledgertest.GetNetwork().Genesis
+	secrets.Genesis, genesis.Parameters.RoundIntervalMillis = &genesis, 1000
+	store := require.Value(ledger.Open(memfs.New(), "/data", &genesis, nil))
 	forwarder := upstream.NewForwarder(validators, store)
 	ctx, stop := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
@@ -145,7 +147,7 @@ func startForwarder(t *testing.T, validators *upstream.Validators, isHalted *ato
 		tasks.Wait()
 		require.NoError(t, store.Close())
 	})
-	return forwarder, ledgertest.NewBuilder(t, ledgertest.GetNetwork(), headChain{store: store})
+	return forwarder, ledgertest.NewBuilder(t, &secrets, headChain{store: store})
 }
 
 func buildPayment(builder *ledgertest.Builder) *protocol.Transaction {
@@ -213,10 +215,12 @@ func TestValidatorLosesItsPreferenceByADropButNotByAHalt(t *testing.T) {
 		time.Sleep(time.Minute)
 		submitAndExpect(2, 0)
 		isHalted.Store(false)
+		time.Sleep(7 * time.Second)
+		submitAndExpect(3, 0)
 		time.Sleep(6 * time.Second)
 		isHalted.Store(true)
 		time.Sleep(time.Minute)
-		submitAndExpect(2, 3)
+		submitAndExpect(3, 3)
 	})
 }
 
@@ -229,6 +233,20 @@ func TestTransactionIsReleasedOnceEveryValidatorCallsItDecided(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if pendingCount, _ := forwarder.MeasurePending(); pendingCount != 0 {
 			t.Errorf("the observer holds %d transfers, expected 0", pendingCount)
+		}
+	})
+}
+
+func TestTransactionIsReleasedIfItsOpenTransfersCanTakeNoPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var count atomic.Int32
+		forwarder, builder := startForwarder(t, upstreamtest.Connect(t, newCountingValidator(&count, answerWith(wire.StatusPending, ""))), new(atomic.Bool))
+		transaction := buildPayment(&builder)
+		transaction.Transfers[0].Debit = ledgertest.NewAccount(2, 0)
+		require.NoError(t, forwarder.SubmitAll([]*protocol.Transaction{transaction})[0])
+		time.Sleep(3 * time.Second)
+		if pendingCount, _ := forwarder.MeasurePending(); pendingCount != 0 {
+			t.Errorf("the observer holds %d transfers from another firm's account, expected 0", pendingCount)
 		}
 	})
 }

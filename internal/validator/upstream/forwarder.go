@@ -18,8 +18,8 @@ import (
 
 const (
 	reviewInterval = 100 * time.Millisecond
-	// An acknowledged transaction goes to the next validator once resendInterval and minResendBlocks have passed, so a halt moves
-	// none. One that every validator refuses is sent again after refusalBackoff.
+	// An acknowledged transaction goes to the next validator after the blocks of resendInterval, and at least minResendBlocks, so a
+	// halt does not count. One that every validator refuses is sent again after refusalBackoff.
 	resendInterval  = 10 * time.Second
 	minResendBlocks = 4
 	refusalBackoff  = time.Second
@@ -53,10 +53,11 @@ type Forwarder struct {
 type retainedTransaction struct {
 	*protocol.Transaction
 	acceptTime time.Time
-	// The other fields belong to Run once the transaction is retained. verdict is that of the last send, at sendTime and sendHeight.
-	verdict    verdict
-	sendTime   time.Time
-	sendHeight uint64
+	// The other fields belong to Run once the transaction is retained. verdict is that of the last send, at sendTime.
+	verdict  verdict
+	sendTime time.Time
+	// dueHeight is that by which a block should have taken it.
+	dueHeight uint64
 	// spareCopyCount counts the further validators that get it without a wait, so that none can delay a revocation.
 	spareCopyCount int
 }
@@ -129,14 +130,14 @@ func (f *Forwarder) SubmitAll(transactions []*protocol.Transaction) []error {
 	verdicts, errs := f.sendAll(context.Background(), transactions, nil), make([]error, len(transactions))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	now, height := time.Now(), f.ledger.Head().Header.Height
+	now, dueHeight := time.Now(), f.computeDueHeight()
 	for index, transaction := range transactions {
 		fingerprint := maphash.Bytes(f.hashSeed, transaction.Encoded)
 		if f.retained[fingerprint] != nil {
 			continue
 		}
 		if errs[index] = verdicts[index].getRefusal(); errs[index] == nil {
-			retained := &retainedTransaction{Transaction: transaction, acceptTime: now, verdict: verdicts[index], sendTime: now, sendHeight: height}
+			retained := &retainedTransaction{Transaction: transaction, acceptTime: now, verdict: verdicts[index], sendTime: now, dueHeight: dueHeight}
 			if transaction.Operation != nil {
 				retained.spareCopyCount = len(f.validators.endpoints) - 1
 			}
@@ -212,7 +213,7 @@ func (f *Forwarder) releaseDecided(transactions []*retainedTransaction, head *ex
 	var open []*retainedTransaction
 	for _, transaction := range transactions {
 		count := transaction.EntryCount()
-		if slices.Contains(isUsed[:count], false) && head.Header.Timestamp <= transaction.Expiry && head.Registry.IsAuthorized(transaction.Transaction) {
+		if canTakePosition(transaction.Transaction, isUsed[:count]) && head.Header.Timestamp <= transaction.Expiry && head.Registry.IsAuthorized(transaction.Transaction) {
 			open = append(open, transaction)
 		} else {
 			f.releaseTransaction(transaction.Transaction)
@@ -222,9 +223,27 @@ func (f *Forwarder) releaseDecided(transactions []*retainedTransaction, head *ex
 	return open
 }
 
+// canTakePosition reports whether an entry of transaction lacks a position and may get one. isUsed has an element for each entry.
+func canTakePosition(transaction *protocol.Transaction, isUsed []bool) bool {
+	if transaction.Operation != nil || transaction.GetKind() == protocol.TransferLeg {
+		return !slices.Contains(isUsed, true)
+	}
+	for index := range isUsed {
+		if !isUsed[index] && transaction.MayDebit(index) {
+			return true
+		}
+	}
+	return false
+}
+
 // isOverdue reports whether the ledger has advanced to height for so long that a block should have taken t.
 func (t *retainedTransaction) isOverdue(height uint64) bool {
-	return time.Since(t.sendTime) >= resendInterval && height >= t.sendHeight+minResendBlocks
+	return time.Since(t.sendTime) >= resendInterval && height >= t.dueHeight
+}
+
+func (f *Forwarder) computeDueHeight() uint64 {
+	header := &f.ledger.Head().Header
+	return header.Height + max(minResendBlocks, f.ledger.Genesis().Parameters.CountRounds(header, resendInterval))
 }
 
 // mayBeLost takes the result of ListLinks.
@@ -276,9 +295,9 @@ func (f *Forwarder) resendGroup(ctx context.Context, group []*retainedTransactio
 	}
 	for index, result := range f.sendAll(ctx, bodies, group[0].verdict.recipient) {
 		transaction := group[index]
-		transaction.verdict, transaction.sendTime, transaction.sendHeight = result, time.Now(), f.ledger.Head().Header.Height
+		transaction.verdict, transaction.sendTime, transaction.dueHeight = result, time.Now(), f.computeDueHeight()
 		transaction.spareCopyCount = max(transaction.spareCopyCount-1, 0)
-		// The ledger never shows that a transfer takes no position, such as a leg beside a used ID. One of the validators is honest.
+		// The ledger does not show every reason why a transaction takes no position. One of the validators is honest.
 		if result.finalCount == len(f.validators.endpoints) {
 			f.releaseTransaction(transaction.Transaction)
 		}

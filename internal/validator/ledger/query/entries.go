@@ -88,6 +88,15 @@ func (q *Reader) HasEntries(keys []protocol.TransferKey) []bool {
 
 // FindEntries is HasEntries with its read error.
 func (q *Reader) FindEntries(keys []protocol.TransferKey) ([]bool, error) {
+	results, err := q.findKeys(keys)
+	for index, key := range keys {
+		results[index] = results[index] && key.Firm < protocol.MaxFirms
+	}
+	return results, err
+}
+
+// findKeys is FindEntries, also for the keys of impossible firms.
+func (q *Reader) findKeys(keys []protocol.TransferKey) ([]bool, error) {
 	view, _ := q.config.GetView()
 	hashes, results := make([]uint64, len(keys)), make([]bool, len(keys))
 	for index, key := range keys {
@@ -96,7 +105,7 @@ func (q *Reader) FindEntries(keys []protocol.TransferKey) ([]bool, error) {
 	rows, err := view.FindRows(keys, hashes)
 	if err == nil {
 		for index, rowNumber := range rows {
-			results[index] = rowNumber < view.RowCount && keys[index].Firm < protocol.MaxFirms
+			results[index] = rowNumber < view.RowCount
 		}
 	}
 	return results, err

@@ -38,6 +38,15 @@ func (q *Reader) GetEnding(key protocol.TransferKey) (entry *Entry, head *execut
 	return entry, head, err
 }
 
+// FindEndings reports for each of keys, which are those of pending transfers, whether it has an ending. It never reads the archive.
+func (q *Reader) FindEndings(keys []protocol.TransferKey) ([]bool, error) {
+	endingKeys := make([]protocol.TransferKey, len(keys))
+	for index, key := range keys {
+		endingKeys[index] = execution.GetEndingKey(key)
+	}
+	return q.findKeys(endingKeys)
+}
+
 // GetEndingProof is GetEntryProof for the result of GetEnding.
 func (q *Reader) GetEndingProof(key protocol.TransferKey) (*protocol.EntryProof, error) {
 	return readHistory(q, func(r *historyReader) (*protocol.EntryProof, error) {
