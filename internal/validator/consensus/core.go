@@ -62,6 +62,7 @@ type Core struct {
 	overlap overlapState
 
 	restart    restartState
+	recovery   recoveryState
 	recorder   recorder
 	seed       seedState
 	timing     timing
@@ -101,6 +102,7 @@ func New(config Config, now Instant) (*Core, error) {
 		getVersion:      config.GetVersion,
 		random:          rand.New(rand.NewPCG(binary.BigEndian.Uint64(config.Nonce[:]), binary.BigEndian.Uint64(config.Nonce[8:]))),
 		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered, config.AwaitsLaunch, config.ClaimTime),
+		recovery:        recoveryState{isAuthorized: saved.IsAuthorized, reports: make(map[protocol.ValidatorID]receivedReport)},
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(config.Parameters.GetRoundInterval(&config.Head.Header)),
 		suspension:      suspension{nextReturnTimes: make(map[protocol.ValidatorID]time.Duration)},
@@ -204,6 +206,8 @@ func (c *Core) handleMessage(e MessageReceived) {
 		c.handleStatusRequest(e.From, m)
 	case *StatusReply:
 		c.handleStatusReply(e.From, m)
+	case *RecoveryReport:
+		c.handleRecoveryReport(e.From, m)
 	case *Evidence:
 		c.handleEvidence(e.From, m)
 	case *SeedShares:
@@ -217,6 +221,7 @@ func (c *Core) handleMessage(e MessageReceived) {
 func (c *Core) advance() {
 	c.deadline = Never
 	c.advanceRestart()
+	c.advanceRecovery()
 	c.advanceClock()
 	c.advanceSeed()
 	c.advanceSelection(c.current)
