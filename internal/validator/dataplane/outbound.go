@@ -119,7 +119,7 @@ func (r *reception) reassignShards(a *assembly) {
 	if o.isFinished || r.self == nil || r.now < max(o.attemptTime+r.computeEchoTimeout(), a.computeQuietTime())+r.computeQueueMargin() {
 		return
 	}
-	if a.relayedCount == 0 && len(r.current) > 1 && r.echoedTime <= a.startTime {
+	if a.relayedCount == 0 && !r.relays.isSelfQuorum() && r.echoedTime <= a.startTime {
 		return // No later broadcast has an echo, so nobody hears this validator or every echo is still queued.
 	}
 	var missing []int

@@ -190,6 +190,9 @@ func (s *relaySelector) avoidDegradedRelays(healthyCount int, hasBacklog bool) i
 	return healthyCount - avoidedCount
 }
 
+// isSelfQuorum reports that this validator needs no peer, so that all of them may be down under load.
+func (s *relaySelector) isSelfQuorum() bool { return s.self != nil && s.isQuorum(s.self.validator.Stake) }
+
 func (s *relaySelector) classifyRelays(spread time.Duration, hasBacklog bool) {
 	healthyCount, silentSites := 0, s.listSilentSites(spread)
 	for index, relay := range s.order {
@@ -208,10 +211,13 @@ func (s *relaySelector) classifyRelays(spread time.Duration, hasBacklog bool) {
 		}
 	}
 	s.missRatio = missedCount / assignedCount
-	// So few relays could not carry the upload, so such a measurement is ignored.
-	usesAll, firms := healthyCount*relayShareFactor < len(s.order), make(map[*firm]bool, s.firmCount)
+	// So few relays could not carry the upload. The measurement is then ignored, unless the ledger advances without any peer.
+	hasTooFew, firms := healthyCount*relayShareFactor < len(s.order), make(map[*firm]bool, s.firmCount)
 	for index, relay := range s.order {
-		if s.isHealthy[index] = s.isHealthy[index] || usesAll; s.isHealthy[index] {
+		if hasTooFew && (relay == s.self || !s.isSelfQuorum()) {
+			s.isHealthy[index] = true
+		}
+		if s.isHealthy[index] {
 			firms[relay.firm] = true
 		}
 	}
