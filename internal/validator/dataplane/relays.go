@@ -191,7 +191,9 @@ func (s *relaySelector) avoidDegradedRelays(healthyCount int, hasBacklog bool) i
 }
 
 // isSelfQuorum reports that this validator needs no peer, so that all of them may be down under load.
-func (s *relaySelector) isSelfQuorum() bool { return s.self != nil && s.isQuorum(s.self.validator.Stake) }
+func (s *relaySelector) isSelfQuorum() bool {
+	return s.self != nil && s.isQuorum(s.self.validator.Stake)
+}
 
 func (s *relaySelector) classifyRelays(spread time.Duration, hasBacklog bool) {
 	healthyCount, silentSites := 0, s.listSilentSites(spread)
