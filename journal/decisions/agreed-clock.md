@@ -30,6 +30,7 @@ The ledger therefore waits in an early period, and resumes with a full block and
 | An unsynchronized host waits longer | The review's prototype started at once if all agreed. Hosts that boot with one wrong clock would move ledger time before their time service corrects it |
 | A clock counts as slow only if it is 60 s before the head | The prototype took 5 s. But votes permit a head 60 s ahead, and then every correct clock would agree with any later one |
 | A set clock yields to a quorum that answers probes | The prototype never moved a clock that follows its wall clock. One that drifts by 2 minutes then stops payments once it is needed. A quorum can move ledger time anyway |
+| A copy within 6 s of the wall clock is replaced by it | The first version copied exactly. Faulty stake within the copied third could then set each validator 5 s behind the one before |
 | The time of a 0.4 or 0.5 validator counts as a wall clock | As a set time, a third of those could move an upgraded validator |
 | The wall clock travels in the optional word of a status reply, with the top bit set | Both releases discard a longer reply, and 0.4 would trust a positive word. It clamps a negative one to 0 |
 

@@ -94,9 +94,14 @@ func (c *clock) findHonestOrigin(epoch *epochState, isCounted func(peerClock) bo
 // otherwise choose any earlier time.
 func (c *clock) findSharedOrigin(epoch *epochState, isCounted func(peerClock) bool) (origin protocol.Time, isShared bool) {
 	origin = c.findHonestOrigin(epoch, isCounted)
-	return origin, epoch.includesHonestStake(c.sumPeerStake(epoch, func(_ protocol.ValidatorID, peer peerClock) bool {
+	isShared = epoch.includesHonestStake(c.sumPeerStake(epoch, func(_ protocol.ValidatorID, peer peerClock) bool {
 		return isCounted(peer) && computeDistance(peer.origin, origin) <= MaxClockSkew
 	}))
+	// Faulty stake can still choose within that distance, and each copy of a copy would add to the error.
+	if computeDistance(origin, c.wallOrigin) <= MaxClockSkew+maxClockStep {
+		return c.wallOrigin, isShared
+	}
+	return origin, isShared
 }
 
 // matchesWallClock reports whether origin, of the report of peer id, is within tolerance of the local wall clock. It allows for

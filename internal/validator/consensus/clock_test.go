@@ -193,6 +193,17 @@ func TestUnsetClockTakesTheTimeOnWhichAThirdOfStakeAgrees(t *testing.T) {
 	}
 }
 
+// The two earlier peers may be faulty. Validators that copied them would let them set the next ones further back.
+func TestFaultyStakeInTheCopiedThirdDoesNotShiftACorrectClock(t *testing.T) {
+	f := newUnsetFixture(t)
+	for index, lead := range []protocol.Time{-5000, -5000, 0} {
+		f.receive(1+index, f.buildSetReply(lead))
+	}
+	if origin := f.core.GetStatus().ClockOrigin; !f.isClockSet() || origin != initialWall {
+		t.Errorf("ClockOrigin is %d, expected a clock that is set to %d", origin, initialWall)
+	}
+}
+
 // Releases 0.4 and 0.5 report a wall clock as their time, although no peer has agreed with it.
 func TestTimeOfEarlierReleasesIsCopiedOnlyFromAQuorum(t *testing.T) {
 	for peerCount, isSet := range map[int]bool{3: false, 6: false, 7: true} {
