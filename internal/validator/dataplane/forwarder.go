@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,10 @@ const (
 	ownFirmAttemptCount, otherFirmAttemptCount, contendedAttemptCount = 2, 3, 8
 	// The deadline doubles from the third attempt on, maxDeadlineDoublings times at most.
 	maxDeadlineDoublings = 2
+
+	// A deadline is at least flightMargin times the longest recent flight, which halves in flightHalfLife. A faulty batcher can
+	// delay its batches, so that lengthens the usual deadline by maxFlightFactor at most.
+	flightMargin, flightHalfLife, maxFlightFactor = 1.25, 8 * time.Second, 3
 
 	// forwardInterval lets transactions share a datagram, and separates the copies of one. In one datagram,
 	// copies would share its loss and delay.
@@ -39,6 +44,8 @@ type forwarder struct {
 	window    forwardWindow
 	// timeout is that of the latest takeOverdue.
 	timeout time.Duration
+	// peakFlight was the longest recent time from a forward to its batch at peakTime.
+	peakFlight, peakTime time.Duration
 	// forwarded is in send order. An element whose submission is no longer forwarded is dropped lazily.
 	forwarded []forward
 	// failed have missed a deadline, and get no more forwards while another batcher is left.
@@ -125,7 +132,9 @@ func (f *forwarder) selectBatcher(isUsable func(*peer) bool) *peer {
 
 func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
 	s.isForwarded, s.wasRequeued = true, false
-	s.forwardCount++
+	if s.forwardCount++; s.forwardCount == 1 {
+		s.firstBatcher, s.forwardTime = batcher, f.now
+	}
 	f.reportProgress(timeline.Forwarded, s)
 	f.forwarded = append(f.forwarded, forward{submission: s, batcher: batcher, sendTime: f.now, attempt: s.forwardCount})
 	f.counters.ForwardedTransactions++
@@ -137,6 +146,19 @@ func (f *forwarder) forwardSubmission(s *submission, batcher *peer) {
 		}
 	}
 	f.outgoing = append(f.outgoing, outgoingForward{batcher: batcher, message: &Forward{Transactions: []*Transaction{s.Transaction}}, byteCount: forwardHeaderBytes + byteCount})
+}
+
+func (f *forwarder) getPeakFlight() time.Duration {
+	return scaleDuration(f.peakFlight, math.Exp2(-float64(f.now-f.peakTime)/float64(flightHalfLife)))
+}
+
+// recordBatch takes a submission in a batch of sender, also after its deadline. On a busy host a missed deadline is mostly
+// a wait for a core, which no timer shows, and each repeated forward adds a copy that every validator must process.
+func (f *forwarder) recordBatch(s *submission, sender *peer) {
+	if sender != nil && sender == s.firstBatcher {
+		f.peakFlight, f.peakTime = max(f.getPeakFlight(), min(f.chain.computeSendingTime(f.now, s.forwardTime), lossTimeout)), f.now
+		s.firstBatcher = nil
+	}
 }
 
 func (f *forwarder) getFlushTime() time.Duration {

@@ -71,6 +71,9 @@ func (c *Core) insertBatch(batch *Batch, sender *peer, hasNewTransfer bool, list
 			continue
 		}
 		s := c.submissions.find(entry.Fingerprint)
+		if s != nil {
+			c.forwarder.recordBatch(s, sender)
+		}
 		if s != nil && s.wasRequeued && !isOwn {
 			continue // A faulty batcher could take it out of the queue again and again.
 		}

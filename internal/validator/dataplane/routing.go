@@ -143,6 +143,7 @@ func (c *Core) maintainRouting() {
 	if c.isCongested() {
 		timeout *= 2
 	}
+	timeout = max(timeout, min(scaleDuration(c.forwarder.getPeakFlight(), flightMargin), maxFlightFactor*usualTime))
 	var ownWait time.Duration
 	if c.reception.isOutpaced() {
 		ownWait = lossTimeout // It may see a forward's batch only with the block.

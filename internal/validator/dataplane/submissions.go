@@ -12,6 +12,9 @@ type submission struct {
 	acceptTime             time.Duration
 	isForwarded, isBatched bool
 	forwardCount           uint8
+	// firstBatcher, unless it is nil, got its first forward at forwardTime.
+	firstBatcher *peer
+	forwardTime  time.Duration
 	// wasRequeued reports that a batch with it has failed, and that it has not been forwarded since.
 	wasRequeued, wasDeferred bool
 }
