@@ -29,6 +29,9 @@ const (
 	// Loss below maxPathLossRate does not hold a validator's downloads below ledgerRateFactor times the ledger's rate. It
 	// would otherwise never gain, and the broadcast sends it nearly as much whatever the loss.
 	maxPathLossRate, ledgerRateFactor = 1.0 / 3, 2
+	// On a busy host a wait for a core looks like a queue. So a delay does not hold the downloads below delayFloorFactor times
+	// that rate, as far as linkShare of the link carries it.
+	delayFloorFactor = 1.25
 	// minLossSampleChunks is the least that gives a loss rate.
 	minLossSampleChunks = 512
 	// The window grows by a sixteenth, and by a quarter at first and after slowStartCount measurements
@@ -231,6 +234,10 @@ func (w *congestionWindow) adjustLimit(isLossNew bool, link linkState, now Insta
 		w.handleCongestion(&w.loss, now)
 	case isDelayed:
 		w.handleCongestion(&w.delay, now)
+		if !isLossy {
+			spareRate := min(delayFloorFactor*link.minRate, linkShare*float64(link.rate/link.sharerCount))
+			w.limitBytes = max(w.limitBytes, min(int(spareRate*w.roundTrip.Seconds()), maxWindowBytes))
+		}
 	case !isLossy:
 		w.increaseLimit()
 	}

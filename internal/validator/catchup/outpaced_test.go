@@ -44,3 +44,32 @@ func TestOutpacedSiteDownloadsFasterThanTheLedgerGrows(t *testing.T) {
 		}
 	})
 }
+
+// No timer of these validators is late, so they do not know that the delay is their own.
+func TestValidatorsOnABusyHostGainOnTheLedger(t *testing.T) {
+	const maxLag = 5 * time.Second
+	runSeeds(t, "varying", editConfig(func(c *simulationConfig) { c.nodeCount, c.firmSize, c.batchCount, c.initialHeight = 24, 1, 60, 10 }), func(t *testing.T, s *simulation) {
+		s.varyDelays()
+		lag := s.measureLag(s.nodes[:1], time.Minute)
+		if t.Logf("the mean lag was %s", lag.Round(time.Millisecond)); lag > maxLag {
+			t.Errorf("expected at most %s", maxLag)
+		}
+	})
+}
+
+func TestSiblingThatBarelyCarriesTheLedgerIsLeftOutAtAnyInterval(t *testing.T) {
+	const bytesPerSecond, outage, limit = 2_000_000, 12 * time.Second, 10 * time.Second
+	for _, interval := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 2 * time.Second} {
+		config := editConfig(func(c *simulationConfig) {
+			c.nodeCount, c.firmSize, c.hasLAN, c.roundInterval, c.initialHeight = 24, 2, true, interval, uint64(outage/interval)
+			c.batchBytes, c.batchCount = 50_000, int(bytesPerSecond*interval.Seconds()/50_000)
+		})
+		runSeeds(t, interval.String(), config, func(t *testing.T, s *simulation) {
+			s.nodes[1].uplink.bytesPerSecond = 1.2 * bytesPerSecond
+			duration := s.runUntil(5*limit, s.startLagging(s.nodes[:1]))
+			if t.Logf("caught up in %s", duration.Round(time.Millisecond)); duration > limit {
+				t.Errorf("expected at most %s", limit)
+			}
+		})
+	}
+}

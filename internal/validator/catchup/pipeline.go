@@ -48,7 +48,9 @@ type pipeline struct {
 	// blocks has consecutive heights, from the one after the last applied.
 	blocks    []*blockDownload
 	lookahead int
-	// headSince is when blocks[0] was verified, and remoteActiveAt when another firm was last asked for a batch.
+	// excessWait is by how much the latest blocks have waited longer for their batches than ledgerRateFactor allows.
+	excessWait time.Duration
+	// headSince is when blocks[0] was verified, less excessWait, and remoteActiveAt when another firm was last asked for a batch.
 	headSince, remoteActiveAt Instant
 	// verifiedSources holds the source of the last valid block, if any.
 	verifiedSources []protocol.ValidatorID
@@ -99,7 +101,7 @@ func (c *Core) advancePipeline() {
 
 func (c *Core) startBlocks(appliedHeight uint64) {
 	if len(c.blocks) == 0 {
-		c.remoteActiveAt = c.now
+		c.remoteActiveAt, c.excessWait = c.now, 0
 	}
 	for len(c.blocks) > 0 && c.blocks[0].height <= appliedHeight {
 		c.releaseBlock(c.blocks[0])
@@ -191,6 +193,8 @@ func (c *Core) advanceHead() {
 	}
 	c.busyBlock = head
 	c.meanBlockBytes += (blockBytes - c.meanBlockBytes) / 4
+	roundDuration := time.Duration(min(head.block.Header.Timestamp-c.ledgerRate.lastTimestamp, protocol.Time(time.Hour.Milliseconds()))) * time.Millisecond
+	c.excessWait = min(max(c.now-c.headSince-roundDuration/ledgerRateFactor, 0), maxSiblingWait)
 	c.ledgerRate.recordBlock(&head.block.Header, blockBytes)
 	action := ApplyBlock{Block: head.block, Batches: batches}
 	if len(c.blocks) > 1 {
@@ -215,7 +219,7 @@ func (c *Core) finishVerification(isValid bool) {
 		c.rejectBlock(d)
 		return
 	}
-	d.isVerified, c.headSince, c.verifiedSources = true, c.now, []protocol.ValidatorID{d.source}
+	d.isVerified, c.headSince, c.verifiedSources = true, c.now-c.excessWait, []protocol.ValidatorID{d.source}
 	c.raiseTarget(d.height, nil)
 	for _, entry := range d.entries {
 		c.fetchEntry(entry)

@@ -19,8 +19,8 @@ const (
 	siblingLifetime      = 2 * time.Second
 	// delegationPollInterval repeats a delegation, in case its typeAvailable was lost.
 	delegationPollInterval = time.Second
-	// A sibling is too slow if the next block has waited for it for maxSiblingWait, while no batch was
-	// downloaded from another firm for remoteIdleTime. It is then left out for slowSiblingPenalty.
+	// A sibling is too slow if the next block has waited for it for maxSiblingWait, with the earlier blocks' excessWait. One that
+	// lags too may share a busy link, so no batch must have come from another firm for remoteIdleTime. It is left out for slowSiblingPenalty.
 	maxSiblingWait     = time.Second
 	remoteIdleTime     = 2 * time.Second
 	slowSiblingPenalty = 30 * time.Second
@@ -135,16 +135,16 @@ func (c *Core) countLaggingSiblings() (count int) {
 
 // excludeSlowSiblings keeps a sibling with a slow link or disk from holding back head, the next block.
 func (c *Core) excludeSlowSiblings(head *blockDownload) {
-	if c.now-c.headSince <= maxSiblingWait || c.now-c.remoteActiveAt <= remoteIdleTime {
+	if c.now-c.headSince <= maxSiblingWait {
 		return
 	}
-	isExcluded := false
+	isExcluded, isRemoteIdle := false, c.now-c.remoteActiveAt > remoteIdleTime
 	for _, entry := range head.entries {
-		if f := entry.fetch; f != nil && f.lastSibling != nil {
+		if f := entry.fetch; f != nil && f.lastSibling != nil && (isRemoteIdle || f.lastSibling.height > (head.height+c.target)/2+1) {
 			f.lastSibling.excludedUntil = c.now + slowSiblingPenalty
 			f.lastSibling, f.retryAt = nil, 0
 			c.scheduleFetch(f)
-			isExcluded = true
+			isExcluded, c.headSince = true, c.now
 		}
 	}
 	// The fetches that wait for the siblings' window, which the slow one has kept small, choose their lane again.
