@@ -31,6 +31,16 @@ func TestOtherFirmsCopiesWaitAfterAHaltUntilTheirFirmCanStateABacklog(t *testing
 	}
 }
 
+func TestOtherFirmsTransactionsWaitBrieflyAfterABrieflyOverdueBlock(t *testing.T) {
+	const overdueDuration = 400 * time.Millisecond
+	c := newTestCore(8, 2)
+	c.now = c.chain.getOverdueTime() + overdueDuration
+	c.applyTestBlock(1)
+	if c.now += overdueDuration; c.computeReleaseRoom(1) == 0 {
+		t.Errorf("they are still deferred %v after the block", overdueDuration)
+	}
+}
+
 // stateFirmBacklog lets sender state a backlog of its own firm.
 func (c *Core) stateFirmBacklog(sender protocol.ValidatorID) {
 	c.shares.recordBroadcast(c.findPeer(sender), minBatchBytes, Report{HasBacklog: true, HasFirmBacklog: true})

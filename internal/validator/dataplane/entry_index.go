@@ -53,9 +53,9 @@ func (x *entryIndex) dropEmptyGenerations(height uint64) {
 	x.generations = slices.DeleteFunc(x.generations, func(g *generation) bool { return g.heldCount == 0 && g.height < height })
 }
 
-// findTransaction returns a held or certified batch with the transaction whose first entry is entry, or nil.
+// findTransaction returns the latest held or certified batch with the transaction whose first entry is entry, or nil.
 func (x *entryIndex) findTransaction(entry Entry) *heldBatch {
-	for _, g := range x.generations {
+	for _, g := range slices.Backward(x.generations) {
 		if indexed, isFound := g.entries.FindValue(entry.KeyHash, entry.KeyHash); isFound && indexed.fingerprint == entry.Fingerprint && !g.batches[indexed.batchIndex].isEvicted {
 			return g.batches[indexed.batchIndex]
 		}

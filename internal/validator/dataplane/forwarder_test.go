@@ -137,3 +137,46 @@ func TestQueueBehindDeadBatchersIsBatchedWithinTheAttemptsOfOneTransaction(t *te
 		t.Errorf("after %v and %d forwards the queue still waits for the forward window, expected a batch", limit, c.counters.ForwardedTransactions)
 	}
 }
+
+func TestDeadlineOfAForwardFollowsLateDeliveriesWithinABound(t *testing.T) {
+	c := newTestCore(128, 1)
+	for proposer := range protocol.ValidatorID(3) {
+		c.applyTestBlock(1 + proposer)
+	}
+	c.capacity.baseDelays.Add(300 * time.Millisecond)
+	keepBlocksTimely := func() { c.chain.lastBlockTime = c.now }
+	c.runMaintenance(time.Second, true, keepBlocksTimely)
+	usualTimeout := c.forwarder.timeout
+	for index, flight := range []time.Duration{3 * usualTimeout / 2, 10 * usualTimeout} {
+		transaction := newTestTransaction(1+uint64(index), 0, 500)
+		c.handleSubmission(transaction)
+		batcher := c.submissions.find(transaction.Fingerprint).firstBatcher
+		c.runMaintenance(flight, true, keepBlocksTimely)
+		c.holdTestBatch(batcher.id, transaction)
+		if c.maintainRouting(); c.forwarder.timeout < min(flight, maxFlightFactor*usualTimeout) || c.forwarder.timeout > maxFlightFactor*usualTimeout {
+			t.Errorf("after a flight of %v the deadline is %v, and the usual one %v", flight, c.forwarder.timeout, usualTimeout)
+		}
+	}
+	if c.runMaintenance(4*flightHalfLife, true, keepBlocksTimely); c.forwarder.timeout != usualTimeout {
+		t.Errorf("the deadline is still %v, expected %v", c.forwarder.timeout, usualTimeout)
+	}
+}
+
+func TestDeadlinesGrowWhileTheWorkersWaitAndTheTimersDoNot(t *testing.T) {
+	c, _ := newSlowCore(false)
+	if c.runMaintenance(busyMaintenanceInterval, false, nil); c.computeDeliveryTimeout() < lossTimeout {
+		t.Errorf("the delivery timeout is %v, expected %v", c.computeDeliveryTimeout(), lossTimeout)
+	}
+}
+
+func TestTransactionThatItsBlockSkippedIsQueuedAgain(t *testing.T) {
+	c, transaction := newTestCore(8, 2), newTestTransaction(1, 0, 500)
+	block := c.chain.head
+	block.Height, block.Manifest = 1, protocol.Manifest{c.holdTestBatch(2, transaction).hash}
+	if c.Handle(c.now, block); c.HasTransaction(transaction) {
+		t.Error("a retry would bypass admission")
+	}
+	if c.handleSubmission(transaction); c.FindSubmission(1) == nil || !c.isLeaving(1) {
+		t.Error("the retry is neither queued nor forwarded")
+	}
+}

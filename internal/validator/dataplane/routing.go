@@ -18,17 +18,18 @@ func (c *Core) canSend() bool {
 
 func (c *Core) isHalted() bool { return c.window.isSilent() || c.chain.isBlockOverdue(c.now) }
 
-// isCongested reports that late data is probably queued, and not lost or withheld.
-func (c *Core) isCongested() bool { return c.chain.isRecovering(c.now) || c.contention.IsContended() }
+// isCongested reports that late data is probably queued, and not lost or withheld. The timers of a busy host can be on time while its workers wait.
+func (c *Core) isCongested() bool {
+	return c.chain.isRecovering(c.now) || c.contention.IsContended() || c.now-c.capacity.congestionTime < congestionMemory
+}
 
 func (c *Core) handleSubmission(transaction *Transaction) {
-	held := c.store.findTransaction(transaction.Entry)
-	if c.submissions.find(transaction.Fingerprint) != nil || held != nil && held.isCertified {
+	if c.submissions.find(transaction.Fingerprint) != nil {
 		return
 	}
 	s := c.submissions.add(c.now, transaction)
 	c.counters.AcceptedTransactions++
-	if held != nil {
+	if held := c.store.findTransaction(transaction.Entry); held != nil && held.isHeld() {
 		c.attachSubmission(s, held)
 		return
 	}
@@ -163,7 +164,9 @@ func (c *Core) maintainRouting() {
 // firm follow the ones that it owns. Other firms' wait until their firm has had time to state a backlog, and has sent it.
 // Only that firm's statement counts, because a faulty validator can state a backlog for as long as it likes.
 func (c *Core) computeReleaseRoom(firm protocol.FirmID) int {
-	mustWait := c.shares.hasFirmBacklog(firm) || !c.chain.isSteady(c.now, activityLifetime+c.capacity.getTargetDelay())
+	// A block that was briefly overdue has caused few retries, so the wait is at most half of its drain.
+	statementTime := min(activityLifetime+c.capacity.getTargetDelay(), (c.chain.drainEnd-c.chain.resumeTimes[0])/2)
+	mustWait := c.shares.hasFirmBacklog(firm) || !c.chain.isSteady(c.now, statementTime)
 	if c.self == nil || c.isHalted() || mustWait && firm != c.self.firm.id {
 		return 0
 	}

@@ -41,9 +41,11 @@ func (c *Core) FindSubmission(fingerprint uint64) *Transaction {
 	return nil
 }
 
-// HasTransaction reports whether a submission or a batch has transaction, so that submitting it adds no load.
+// HasTransaction reports whether a submission or a held batch has transaction, so that submitting it adds no load. A certified
+// batch does not count, because its block may have skipped the transaction.
 func (c *Core) HasTransaction(transaction *Transaction) bool {
-	return c.submissions.find(transaction.Fingerprint) != nil || c.store.findTransaction(transaction.Entry) != nil
+	held := c.store.findTransaction(transaction.Entry)
+	return c.submissions.find(transaction.Fingerprint) != nil || held != nil && held.isHeld()
 }
 
 // IsPending reports whether a submission or a held batch has an entry with keyHash.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"hash/maphash"
+	"slices"
 
 	"github.com/dovetail-clearing/dovetail/internal/validator/dataplane"
 	"github.com/dovetail-clearing/dovetail/internal/validator/ledger/execution"
@@ -113,6 +114,9 @@ func (p *Pool) submitTransaction(allowances *execution.Allowances, event datapla
 	transaction := event.Transaction
 	if p.ctx.Err() != nil {
 		return ErrClosed
+	}
+	if !slices.Contains(isUsed, false) {
+		return nil
 	}
 	if !p.core.HasTransaction(transaction) {
 		if err := p.admitTransaction(allowances, transaction, p.countNewEntries(transaction, isUsed)); err != nil {

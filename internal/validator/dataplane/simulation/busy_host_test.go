@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
-var busyCostFactor = flag.Float64("busy-cost", 0, "run TestStudyBusyHosts with this factor on all CPU costs")
+var busyCostFactor = flag.Float64("busy-cost", 1.85, "factor on all CPU costs of TestBacklogOfBusyHostsEndsWithItsCause")
 
 // newBusyHostScenario has a series of faults that leave a quorum, on hosts whose timers are on time although their workers wait for a core.
 func newBusyHostScenario(seed uint64, costFactor float64) Scenario {
@@ -27,23 +28,22 @@ func newBusyHostScenario(seed uint64, costFactor float64) Scenario {
 	return scenario
 }
 
-func TestStudyBusyHosts(t *testing.T) {
-	if *busyCostFactor == 0 {
-		t.Skip("pass -busy-cost to run")
-	}
+// The hosts are about 70% busy without a fault. Needless copies of late transactions would use the rest, and so keep them late.
+func TestBacklogOfBusyHostsEndsWithItsCause(t *testing.T) {
+	require.SkipInShortMode(t)
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			const maxP99, maxRatio = 12 * time.Second, 1.15
 			result := Run(newBusyHostScenario(seed, *busyCostFactor))
 			if *printsTimeline {
 				t.Logf("\n%s%+v", result.FormatTimeline(), result.Counters)
 			}
-			var p99s []int
-			for start := time.Duration(0); start < 60*time.Second; start += 10 * time.Second {
-				p99s = append(p99s, int(min(result.ComputeP99(start, start+10*time.Second, nil), 99*time.Second).Seconds()))
+			p99, ratio := result.ComputeP99(0, time.Minute, nil), float64(result.BatchedBytes)/float64(result.PayloadBytes)
+			if t.Logf("the p99 is %v, with %.2f batched bytes for each payload byte", p99, ratio); p99 > maxP99 || ratio > maxRatio {
+				t.Errorf("violation of %s: expected at most %v and %.2f", CheckOneCopy, maxP99, maxRatio)
 			}
-			t.Logf("seed %d: p99 in s %2d, %.2f batched and %.2f received for each payload byte, %d retries, %d batches", seed, p99s,
-				float64(result.BatchedBytes)/float64(result.PayloadBytes), float64(result.ReceivedBytes)/float64(result.PayloadBytes), result.Counters.RetriedTransactions, result.Counters.SentBatches)
 		})
 	}
 }

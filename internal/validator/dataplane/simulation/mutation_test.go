@@ -97,6 +97,10 @@ var unitControls = []struct{ name, file, original, replacement, test string }{
 	{"admission_of_deferrals", "admission.go", "a.deferred.queue.GetFlow(firm).GetOldestTime()", "never", "TestDeferredTransactionsCountInAdmission"},
 	{"admission_after_a_dip", "admission.go", "limitEnd := a.limitEnds.obtain(firm)", "limitEnd := new(time.Duration)", "TestDipOfABacklogAdmitsNoMoreThanItsLimit"},
 	{"admission_in_a_short_halt", "admission.go", " && a.now-a.overloadTime > lossTimeout", "", "TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt"},
+	{"measured_flights", "routing.go", "c.forwarder.getPeakFlight()", "0", "TestDeadlineOfAForwardFollowsLateDeliveriesWithinABound"},
+	{"congested_workers", "routing.go", " || c.now-c.capacity.congestionTime < congestionMemory", "", "TestDeadlinesGrowWhileTheWorkersWaitAndTheTimersDoNot"},
+	{"skipped_transaction", "routing.go", "held != nil && held.isHeld()", "held != nil", "TestTransactionThatItsBlockSkippedIsQueuedAgain"},
+	{"wait_after_a_late_block", "routing.go", "(c.chain.drainEnd-c.chain.resumeTimes[0])/2", "never", "TestOtherFirmsTransactionsWaitBrieflyAfterABrieflyOverdueBlock"},
 	{"backlog_of_forwards", "forwarder.go", "f.isFilling = f.window.flightBytes <", "_ = f.window.flightBytes <", "TestBacklogThatOutlastsTheForwardRateLeavesInOwnBatches"},
 	{"batches_of_a_proposal", "selection.go", "maxManifestCopies/max(", "100*maxManifestCopies/max(", "TestProposalListsFewerBatchesAmongMoreValidators"},
 }
