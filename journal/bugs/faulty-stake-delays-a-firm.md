@@ -21,3 +21,6 @@ A fix needs a sample of the receivers' loss that is drawn by stake, which is a n
 
 Of 100 fresh random scenarios from seed 731001, two failed, both under `large_batches`: 731026 and 731052. Of the first 24 seeds from 740000 with only that fault and at most 30 validators,
 7 fail at e5fbfe2, 7 with the own wait counted up to the quorum's queue, and 5 with three times that ([starved-validators.md](../decisions/starved-validators.md)). The third of them adds 12 to 15 s to a firm's p99 in all three.
+
+**With [the rules for busy hosts](../decisions/busy-hosts.md),** the nine recorded seeds pass, where three failed. The bug is still open. Of fresh seeds with 30% of faulty stake and 300 ms of jitter,
+a flood of full batches fails 9 of 13 (11 before) and adds up to 13 s, private delivery fails 1 of 5, and selective shards none of 6.

@@ -35,6 +35,7 @@ misses in the cores' own state.
 | Cannot deliver | A validator refuses within 1 s of a lag of three blocks and within 5 s of being unheard, and not during a halt |
 | Lag shrinks | A lag falls within 20 s, and a lagging validator gets almost no shards |
 | No small target, fair share | During an attack or one firm's flood, each other firm's p99 is within two rounds of the usual one |
+| Bounded wait, operations first | An accepted transaction is in a batch within 10 s plus four times the longest gap between blocks. Without a fault, an operation takes at most two rounds more than the usual p99 |
 | Batch lifetime | A resolved batch stays, and at the end the ledger and 28 fields of the core are empty |
 | All certified, usual latency, no false blame | Every transfer has an outcome, the last 8 s are within 25% of the usual p99, and no honest validator is ignored |
 

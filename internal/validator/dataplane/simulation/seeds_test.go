@@ -97,12 +97,24 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 			}
 		})
 	}
+	// 30% of stake floods links with 300 ms of jitter.
+	floodSeeds := []uint64{300206, 300310}
+	floodDelays := make([]error, len(floodSeeds))
+	for index, seed := range floodSeeds {
+		runs.Go(func() {
+			for _, violation := range Run(Generate(seed)).Violations {
+				if violation.Check == CheckFairShare {
+					floodDelays[index] = fmt.Errorf("seed %d: %v", seed, violation)
+				}
+			}
+		})
+	}
 	runs.Wait()
 	delays = slices.DeleteFunc(delays, func(delay error) bool { return delay == nil })
 	if len(delays) > maxFailedCount {
 		t.Errorf("%d seeds failed, expected at most %d: %v", len(delays), maxFailedCount, delays)
 	}
-	require.ExpectFailure(t, "faulty-stake-delays-a-firm", errors.Join(delays...))
+	require.ExpectFailure(t, "faulty-stake-delays-a-firm", errors.Join(append(delays, floodDelays...)...))
 }
 
 func TestResultDependsOnlyOnTheSeed(t *testing.T) {
