@@ -170,3 +170,4 @@ It failed 5 of 60 runs, because its flood had left before its last check. The mo
 | The API's archive fixture | Waits for a floor above the second segment, not at its end | At its end, the log still has that block, so `TestHandoffPageEndsBeforeAnUnavailableBlock` failed one run in five |
 | `TestSweepFindsAPaymentThatNoEntryConcerns` | Runs under version 5 | It asserts the delay after `resume_firm` that version 6 removes |
 | `TestSendAcceptsOnlyDefiniteOutcomes`, "revocation after pending" | One more request | A second validator confirms an expiry |
+| `TestTraceNamesEachFaultAndNoneOnAHealthyNetwork`, `TestValidatorThatNoQuorumHearsIsNotReadyWithinFourSeconds` | They keep their network of version 5 | Version 6 changed their seats. The first then had no forward to lose. The second showed [an open bug](../bugs/isolation-verdict-waits-for-a-block.md), which has its own test |

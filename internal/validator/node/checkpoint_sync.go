@@ -175,7 +175,7 @@ func (n *replica) runCheckpointRepairs(ctx context.Context) error {
 			return &catchup.StreamSource{Downloader: n.downloader, Stream: stream, Priority: catchup.PriorityBackground, Version: n.ledger.Head().Header.Version}
 		})
 		if err == nil {
-			n.logger.Warn("damaged checkpoint replaced with a peer's copy, or no longer needed")
+			n.logger.Warn("damaged checkpoint replaced with a peer's copy")
 		} else if ctx.Err() == nil {
 			n.logger.Error("damaged checkpoint not replaced yet; if no peer has it, stop the validator and remove changes/ to rebuild it from the log", "error", err)
 		}

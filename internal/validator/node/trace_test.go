@@ -36,7 +36,8 @@ func TestTraceNamesEachFaultAndNoneOnAHealthyNetwork(t *testing.T) {
 	t.Parallel()
 	const ingress = 3
 	load := nodetest.Load{Duration: 6 * time.Second, Validators: []protocol.ValidatorID{ingress}}
-	nodetest.Run(t, 7, nil, func(t *testing.T, c *nodetest.Cluster) {
+	// Validator ingress must not be the batcher when its forwards are lost.
+	nodetest.RunWithFixedSeats(t, 7, func(t *testing.T, c *nodetest.Cluster) {
 		if counts := countDelayCauses(t, c, load, 1); len(counts) > 0 {
 			t.Errorf("a healthy network has the causes %v, expected none", counts)
 		}

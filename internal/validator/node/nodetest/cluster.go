@@ -59,6 +59,14 @@ func Run(t *testing.T, validatorCount int, configure func(protocol.ValidatorID, 
 	RunSpec(t, devnet.NewSpec(validatorCount), configure, test)
 }
 
+// RunWithFixedSeats is Run for a test that depends on which validators propose and batch. Those follow from the genesis hash, which
+// changes with the latest protocol version.
+func RunWithFixedSeats(t *testing.T, validatorCount int, test func(*testing.T, *Cluster)) {
+	spec := devnet.NewSpec(validatorCount)
+	spec.ProtocolVersion = protocol.Version5
+	RunSpec(t, spec, nil, test)
+}
+
 // RunWithMessenger is Run that gives test the transport of validator senderID.
 func RunWithMessenger(t *testing.T, validatorCount int, senderID protocol.ValidatorID, test func(*testing.T, *Cluster, transport.Messenger)) {
 	var messenger transport.Messenger
