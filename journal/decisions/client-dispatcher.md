@@ -99,3 +99,7 @@ validator's own `unavailable` must come first.
 | A cancelled call | Always report an unknown outcome | While no validator can hold the transaction, signing the others again keeps the refusal definite |
 | Order across transactions | Send them together and rely on the validator's queue | Nothing in the protocol keeps that order across requests or a failover |
 | The wait | 100 ms for a busy caller | It adds to every payment of the tail. 20 ms already gives 16 to a signature at 800/s |
+
+## Refused transactions
+
+They have their own queue, oldest call first, and each request has room beyond the window for other calls. [The bug's entry](../bugs/sender-refused-call-blocks-later-calls.md) has the options.

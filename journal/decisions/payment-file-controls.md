@@ -16,6 +16,7 @@ A title's control now also confirms a file that is shorter than an earlier run's
 **Cost.** Forms that were guessed rightly, such as `Total for January: 1314.50`, `Summe;1314,50` or a value below its label, are no longer compared.
 
 **Dates.** Only a labelled, readable, future payment date still refuses a file, because a payment that is made early cannot be undone. Other dates in titles are text.
+Ignoring a labelled value without a reading was [a mistake](../bugs/sender-title-date-paid-early.md), for [controls](../bugs/sender-title-control-ignored.md) too.
 
 **The same kind of fault** was in the search for the header: `From,2027-01-01,To,2027-01-31` was taken for it, and any title with two accounts for a misplaced row.
 A header now names all four required columns, and a misplaced row has its accounts in the header's columns.
