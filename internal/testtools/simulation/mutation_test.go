@@ -62,7 +62,7 @@ var mutations = []sourceMutation{
 	{"fence_period_P_plus_1", "restart.go", "roundPeriod.Period <= fence.Period+1", "roundPeriod.Period <= fence.Period"},
 	{"fence_next_round", "restart.go", "roundPeriod.Round <= lastRound && roundPeriod.Period == 0", "lastRound == 0"},
 	{"fence_early_prepare", "restart.go", "lastRound += maxOverlappingRounds", "lastRound += 0"},
-	{"fence_after_change_of_interval", "restart.go", "c.overlap.lastPipelinedRound >= lastRound", "r.isPipelined"},
+	{"fence_after_change_of_interval", "restart.go", "c.overlap.lastPipelinedRound >= lastRound", "c.current.isPipelined"},
 	{"early_prepare_only_if_pipelined", "overlap.go", "if !r.isPipelined || c.overlap", "if c.overlap"},
 	{"fence_third_round", "restart.go", "lastRound += maxOverlappingRounds", "lastRound++"},
 	{"recovery_after_early_quorum", "restart.go", "+1 && c.current.isPipelined", "+1 && false"},

@@ -150,6 +150,10 @@ func (f *fixture) expectConflict(text string) {
 func TestUnsetClockDatesNoBlockAndIsNotReported(t *testing.T) {
 	f := newUnsetFixture(t)
 	f.hasNoSeats = false
+	for range 3 {
+		f.applyBlock()
+		f.wait(time.Second)
+	}
 	f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
 	f.receive(1, &consensus.StatusRequest{IsReaction: true})
 	f.replyFrom(1, 9, consensus.StatusReply{})
