@@ -80,9 +80,12 @@ func TestLongHangHoldsFewThreadsAndEndsWithinItsOwnDuration(t *testing.T) {
 			return nil
 		})
 		objects := archive.New(archive.NewDirectory(disk, "/archive", "writer"), archive.Key{}, protocol.Network{})
+		upload := func() error {
+			return objects.Upload(t.Context(), objectName, true, func(archive.Sink) ([]byte, error) { return nil, nil })
+		}
 		retryUpload := func() (err error) {
 			for endTime := time.Now().Add(outageDuration); time.Now().Before(endTime); time.Sleep(time.Hour) {
-				if err = objects.Upload(t.Context(), objectName, true, func(archive.Sink) ([]byte, error) { return nil, nil }); err == nil {
+				if err = upload(); err == nil {
 					break
 				}
 			}
@@ -93,5 +96,13 @@ func TestLongHangHoldsFewThreadsAndEndsWithinItsOwnDuration(t *testing.T) {
 		}
 		isHung.Store(false)
 		require.NoError(t, retryUpload())
+
+		isHung.Store(true)
+		if upload() == nil {
+			t.Fatal("an upload succeeds during the second hang")
+		}
+		isHung.Store(false)
+		time.Sleep(time.Minute + time.Second)
+		require.NoError(t, upload())
 	})
 }

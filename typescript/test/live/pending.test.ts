@@ -56,7 +56,7 @@ test('reservations and queued payments end in each way, with receipts, lists and
       [settled, 'settlement', 'settled'], [cancelled, 'cancellation', 'cancelled'], [discarded, 'discard', 'timed_out']] as const;
     for (const [{ id }, , result] of endings) assert.equal((await client.waitForEnding(0, id, signal)).status, result);
     const head = await verifyChain(network, client.streamRecords(1, (await client.getStatus(signal)).height, signal));
-    assert.equal(head.header.version, 5);
+    assert.equal(head.header.version, 6);
     for (const [{ id }, kind, result] of endings) {
       const entry = verifyEndingReceipt(network, await client.getEndingReceipt(0, id, signal), 0, id, head);
       assert.deepEqual([entry.transfer.kind, entry.result], [kind, result]);
