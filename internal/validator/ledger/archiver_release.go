@@ -26,10 +26,24 @@ func (a *Archiver) releaseRows() error {
 	return err
 }
 
-// releaseFiles frees the log before address, which is a result of findLowestNeededAddress, and the change log of released rows.
-func (a *Archiver) releaseFiles(address store.Address) error {
-	if err := a.log.ReleaseBefore(address); err != nil {
-		return a.lifecycle.fail(fmt.Errorf("remove the log before %s: %w", address, err))
+// neededLog has every record from start on, and the earlier ones of unchecked blocks.
+type neededLog struct {
+	start     store.Address
+	unchecked store.RecordSet
+}
+
+// findNeededLog returns the part of the log outside which it has only blocks of checked segments.
+func (a *Archiver) findNeededLog() (needed neededLog, err error) {
+	if needed.start, err = a.findLowestNeededAddress(); err == nil {
+		needed.unchecked, err = a.listUncheckedRecords()
+	}
+	return needed, err
+}
+
+// releaseFiles frees the log outside needed, and the change log of released rows.
+func (a *Archiver) releaseFiles(needed neededLog) error {
+	if err := a.log.ReleaseBefore(needed.start, needed.unchecked); err != nil {
+		return a.lifecycle.fail(fmt.Errorf("remove the log before %s: %w", needed.start, err))
 	}
 	// Peers of protocol version 2 sync from the whole change log.
 	if height := a.floor.getFloor().getReleasableHeight(); a.localBlocks > 0 && a.heads.Head().Header.Version.Rules().CommitsState {
@@ -40,7 +54,7 @@ func (a *Archiver) releaseFiles(address store.Address) error {
 	return nil
 }
 
-// findLowestNeededAddress returns the address before which the log has only blocks of checked segments.
+// findLowestNeededAddress returns the address before which the log has only blocks below the floor.
 func (a *Archiver) findLowestNeededAddress() (store.Address, error) {
 	// RestoreBlock appends its records before the block's row names them.
 	a.restoreMutex.Lock()
@@ -77,34 +91,39 @@ func (a *Archiver) findLowestNeededAddress() (store.Address, error) {
 		}
 		lowest = getLowestAddress(lowest, row.Address)
 	}
-	return a.includeUncheckedBlocks(lowest)
+	return lowest, nil
 }
 
-// includeUncheckedBlocks lowers address to the log's records of unchecked blocks. The batch table may lack their batches.
-func (a *Archiver) includeUncheckedBlocks(address store.Address) (store.Address, error) {
-	logStart, err := a.log.FindStart()
-	if err != nil {
-		return 0, err
+// listUncheckedRecords returns the log's records of unchecked blocks. The batch table may lack their batches.
+func (a *Archiver) listUncheckedRecords() (records store.RecordSet, _ error) {
+	unchecked := a.floor.getFloor().unchecked
+	if len(unchecked) == 0 {
+		return records, nil
 	}
-	for _, heights := range a.floor.getFloor().unchecked {
+	countRemainingBytes, err := a.log.ListSegments()
+	if err != nil {
+		return records, err
+	}
+	for _, heights := range unchecked {
 		for first := heights.First; first <= heights.Last; first += index.ScanBlockRows {
 			rows, err := a.index.ReadBlockRows(first, min(heights.Last, first+index.ScanBlockRows-1))
 			if err != nil {
-				return 0, err
+				return records, err
 			}
 			for offset, row := range rows {
-				if row.Address < logStart {
+				if countRemainingBytes(row.Address) <= 0 {
 					continue
 				}
 				if record, err := a.blocks.ReadRecordAt(first+uint64(offset), row.Address); err == nil {
-					address = getLowestAddress(min(address, row.Address), record.BatchAddresses...)
+					records.Add(row.Address)
+					records.Add(record.BatchAddresses...)
 				} else if ignoreDamage(err) != nil {
-					return 0, err
+					return records, err
 				}
 			}
 		}
 	}
-	return address, nil
+	return records, nil
 }
 
 // getLowestAddress ignores the address 0.

@@ -217,13 +217,13 @@ func (w *historyWorker) releaseLocalCopy(ctx context.Context) (hasWorked bool, _
 		return false, err
 	}
 	startTime := time.Now()
-	address, err := w.findLowestNeededAddress()
+	needed, err := w.findNeededLog()
 	if err != nil {
 		return false, fmt.Errorf("find the unused log: %w", err)
 	}
 	w.releasedFloor, w.nextReleaseTime = w.floor.getFloor(), startTime.Add(logReleaseShare*time.Since(startTime))
 	w.releasedBytes = writtenBytes
-	return true, w.releaseFiles(address)
+	return true, w.releaseFiles(needed)
 }
 
 func (w *historyWorker) scrubIfDue(ctx context.Context) (hasWorked bool, _ error) {

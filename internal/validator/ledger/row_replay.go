@@ -191,9 +191,9 @@ func (a *Archiver) discardBlocks(height uint64) error {
 	if err := a.floor.saveFloor(next); err != nil {
 		return err
 	}
-	address, err := a.findLowestNeededAddress()
+	needed, err := a.findNeededLog()
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.releaseRows(), a.releaseFiles(address))
+	return errors.Join(a.releaseRows(), a.releaseFiles(needed))
 }

@@ -78,6 +78,50 @@ func TestBlockThatNoPeerHasDoesNotHoldUpArchiving(t *testing.T) {
 	}
 }
 
+func TestBlockThatNoPeerHasKeepsOnlyItsSegmentInTheLog(t *testing.T) {
+	t.Parallel()
+	const lostHeight = 10
+	synctest.Test(t, func(t *testing.T) {
+		h, objects := newLongHistory(t), newTestArchive()
+		f := h.openEmpty()
+		// Each start continues in a new file of the log.
+		for height := ledgertest.EpochRounds; height <= len(h.blocks); height += ledgertest.EpochRounds {
+			f.catchUp(h.blocks[:height])
+			f.reopen()
+		}
+		address := require.Value(f.blocks.ReadRecord(lostHeight)).BatchAddresses[0]
+		require.NoError(t, f.log.Rewrite(address, blocklog.GetBatchLabel(protocol.Hash{1}), h.blocks[lostHeight-1].batches[0].Encoded))
+		objects.connectValidator(f)
+		f.runHistoryFor(3*time.Minute, newNetworkPeers())
+		f.removeAndReopen()
+		floorHeight := f.floor.getHeight()
+		if floorHeight < 5*lostHeight {
+			t.Fatalf("the floor is %d, expected at least %d", floorHeight, 5*lostHeight)
+		}
+		for height := uint64(1); height <= floorHeight-ledgertest.EpochRounds; height++ {
+			_, err := f.blocks.ReadRecord(height)
+			if isExpected := (height-1)/ledgertest.EpochRounds == (lostHeight-1)/ledgertest.EpochRounds; (err == nil) != isExpected {
+				t.Errorf("reading block %d from the log gives error %v, expected a record: %v", height, err, isExpected)
+			}
+		}
+		objects.connectValidator(f)
+		for height := uint64(lostHeight + 1); height <= floorHeight; height++ {
+			require.NoError(t, getError(f.ListOutcomes(height)))
+			for _, batch := range h.blocks[height-1].batches {
+				require.NoError(t, getError(f.ReadBatch(height, batch.Hash)))
+			}
+		}
+		rebuilt := h.openDisk(f.disk.Kill())
+		rebuilt.removeAndReopen(rebuilt.disk.ListFiles(testDirectory + "/" + indexName)...)
+		for name, f := range map[string]*fixture{"after a peer has returned": f, "after a rebuild": rebuilt} {
+			objects.connectValidator(f)
+			f.runHistoryFor(time.Minute, newNetworkPeers(h.fixture))
+			objects.requireAllSegments(t, f, name)
+			requireHistory(t, f, describeHistory(t, h.fixture), name)
+		}
+	})
+}
+
 func TestHandoffsAreServedWhileTheArchiveIsDown(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

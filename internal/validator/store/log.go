@@ -188,16 +188,6 @@ func (l *Log) GetEnd() Address {
 	return l.end
 }
 
-// FindStart returns an address at or before that of every record.
-func (l *Log) FindStart() (Address, error) {
-	end := l.GetEnd()
-	numbers, err := l.segments.listNumbers()
-	if len(numbers) == 0 {
-		return end, err
-	}
-	return newAddress(numbers[0], 0), err
-}
-
 // ListSegments returns a function that gives the bytes from an address to the end of its file at this call. That is at most 0 if
 // the file is absent or ends earlier.
 func (l *Log) ListSegments() (countRemainingBytes func(Address) int64, _ error) {
@@ -214,14 +204,32 @@ func (l *Log) ListSegments() (countRemainingBytes func(Address) int64, _ error) 
 	return func(address Address) int64 { return sizes[address.getSegment()] - address.getOffset() }, err
 }
 
-// ReleaseBefore removes the segments below that of address, except any that is being read or awaits a Sync. It releases the
-// whole pages before address in its own segment.
-func (l *Log) ReleaseBefore(address Address) error {
+// RecordSet has the lowest address of each segment with a record of the set. The zero value is empty.
+type RecordSet struct{ lowestAddresses map[uint32]Address }
+
+// Add ignores the address 0.
+func (s *RecordSet) Add(addresses ...Address) {
+	if s.lowestAddresses == nil {
+		s.lowestAddresses = make(map[uint32]Address)
+	}
+	for _, address := range addresses {
+		if lowest := s.lowestAddresses[address.getSegment()]; address != 0 && (lowest == 0 || address < lowest) {
+			s.lowestAddresses[address.getSegment()] = address
+		}
+	}
+}
+
+// ReleaseBefore removes the segments below that of address, except any that has a record of kept, is being read or awaits a Sync.
+// It releases the whole pages that precede address and all of kept.
+func (l *Log) ReleaseBefore(address Address, kept RecordSet) error {
 	numbers, err := l.segments.listNumbers()
 	for _, number := range numbers {
-		if err == nil && number < address.getSegment() {
+		if err == nil && number < address.getSegment() && kept.lowestAddresses[number] == 0 {
 			err = l.segments.removeIdleSegment(number)
 		}
+	}
+	for _, keptAddress := range kept.lowestAddresses {
+		address = min(address, keptAddress)
 	}
 	_ = l.segments.useSegment(address.getSegment(), func(file vfs.File) error { // A lost segment has nothing to release.
 		size, err := file.Size()
