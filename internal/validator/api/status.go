@@ -88,9 +88,17 @@ func (s *Server) getVersions(c *call) error {
 	return c.writeJSON(http.StatusOK, s.backend.ReportVersions())
 }
 
+// StorageMonitor is a Backend that notices storage which neither fails nor answers.
+type StorageMonitor interface {
+	IsStorageHung() bool
+}
+
 func (s *Server) writeHealth(c *call, height uint64) error {
 	if s.ledger.Err() != nil {
 		return newProblem(wire.CodeUnavailable, "the validator's storage has failed")
+	}
+	if monitor, isMonitor := s.backend.(StorageMonitor); isMonitor && monitor.IsStorageHung() {
+		return newProblem(wire.CodeUnavailable, "a sync of the validator's storage does not return")
 	}
 	return c.writeJSON(http.StatusOK, wire.Health{Status: "ok", Height: height})
 }

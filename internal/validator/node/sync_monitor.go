@@ -8,6 +8,12 @@ import (
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
 )
 
+// maxHealthySyncTime is far above the sync of a busy disk, because a supervisor may restart a validator that is not healthy.
+const maxHealthySyncTime = 30 * time.Second
+
+// IsStorageHung implements api.StorageMonitor.
+func (n *node) IsStorageHung() bool { return n.syncs.getLongestWait() > maxHealthySyncTime }
+
 // syncMonitor is a vfs.FS that times the syncs under directory which have not returned. A metric gets its sample only afterwards.
 type syncMonitor struct {
 	vfs.FS
