@@ -1,9 +1,11 @@
 package keys
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,12 +49,39 @@ func NewDirectory(validators ...*Validator) *Directory {
 
 // LoadDirectory reads every validator-*.key, beacon-*.key and endorsement-*.key file in path, and ignores other files.
 func LoadDirectory(path string) (*Directory, error) {
+	directory, err := loadValidFiles(path)
+	if err != nil {
+		return nil, err
+	}
+	return directory, nil
+}
+
+// Reload is LoadDirectory for a running validator. It also returns a Directory with an error: that has the valid files, and all keys of d.
+func (d *Directory) Reload() (*Directory, error) {
+	directory, err := loadValidFiles(d.path)
+	if err == nil {
+		return directory, nil
+	}
+	for _, validator := range d.Validators {
+		directory.addValidator(validator, validator.Public())
+	}
+	maps.Copy(directory.sharesByBeacon, d.sharesByBeacon)
+	for _, endorsement := range d.endorsements {
+		if !slices.Contains(directory.endorsements, endorsement) {
+			directory.endorsements = append(directory.endorsements, endorsement)
+		}
+	}
+	return directory, err
+}
+
+// loadValidFiles skips each invalid file, and returns the error of the first.
+func loadValidFiles(path string) (directory *Directory, firstErr error) {
+	directory = NewDirectory()
+	directory.path = path
 	entries, err := inputfile.ListDirectory(path)
 	if err != nil {
-		return nil, fmt.Errorf("read key directory: %w", err)
+		return directory, fmt.Errorf("read key directory: %w", err)
 	}
-	directory := NewDirectory()
-	directory.path = path
 	for _, entry := range entries {
 		var add func(data []byte) error
 		switch name := entry.Name(); {
@@ -68,24 +97,28 @@ func LoadDirectory(path string) (*Directory, error) {
 			continue
 		}
 		filePath := filepath.Join(path, entry.Name())
-		data, err := ReadSecretFile(filePath)
-		if err != nil {
-			return nil, err
-		}
-		if err := add(data); err != nil {
-			return nil, fmt.Errorf("key file %s: %w", filePath, err)
+		if data, err := ReadSecretFile(filePath); err != nil {
+			firstErr = cmp.Or(firstErr, err)
+		} else if err := add(data); err != nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("key file %s: %w", filePath, err))
 		}
 	}
-	return directory, nil
+	return directory, firstErr
 }
 
 func (d *Directory) addValidatorFile(data []byte) error {
 	validator, public, err := parseValidator(data)
-	if err == nil && d.validatorsByKeys[public] == nil {
+	if err == nil {
+		d.addValidator(validator, public)
+	}
+	return err
+}
+
+func (d *Directory) addValidator(validator *Validator, public protocol.ValidatorKeys) {
+	if d.validatorsByKeys[public] == nil {
 		d.Validators = append(d.Validators, validator)
 		d.validatorsByKeys[public] = validator
 	}
-	return err
 }
 
 func (d *Directory) addBeaconFile(data []byte) error {

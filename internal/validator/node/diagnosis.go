@@ -179,6 +179,9 @@ func (n *node) Diagnose() client.Diagnosis {
 	if err := n.GetFreshness().Err; err != nil {
 		diagnosis.Causes = append(diagnosis.Causes, "This validator is not current: "+err.Error()+".")
 	}
+	if n.hasInvalidKeyFile.Load() {
+		diagnosis.Causes = append(diagnosis.Causes, "The key directory has an invalid file, which the log names. This validator cannot start again until that is repaired.")
+	}
 	if n.lacksShares() {
 		diagnosis.Causes = append(diagnosis.Causes, "The key directory lacks this firm's shares of the current or next beacon key.")
 	}

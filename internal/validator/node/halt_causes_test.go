@@ -44,6 +44,10 @@ func (f hangingFile) Sync() error {
 	return f.File.Sync()
 }
 
+func getHealthError(t *testing.T, c *nodetest.Cluster, id protocol.ValidatorID) error {
+	return c.Endpoints[id].Get(t.Context(), "/healthz", nil, new(struct{}))
+}
+
 func TestDiagnosisNamesAHungDisk(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
@@ -57,8 +61,12 @@ func TestDiagnosisNamesAHungDisk(t *testing.T) {
 		if isNamed, isPeerNamed := hasCause(t, c, 0, cause), hasCause(t, c, 1, cause); !isNamed || isPeerNamed {
 			t.Errorf("the hung disk is named: %t, and a healthy one: %t; expected true and false", isNamed, isPeerNamed)
 		}
-		if time.Sleep(time.Minute); hasCause(t, c, 0, cause) {
-			t.Error("the disk is named after its sync has returned")
+		time.Sleep(10 * time.Second)
+		if getHealthError(t, c, 0) == nil || getHealthError(t, c, 1) != nil {
+			t.Errorf("/healthz gives %v with the hung disk and %v without, expected an error only with it", getHealthError(t, c, 0), getHealthError(t, c, 1))
+		}
+		if time.Sleep(time.Minute); hasCause(t, c, 0, cause) || getHealthError(t, c, 0) != nil {
+			t.Error("the disk is named, or /healthz fails, after its sync has returned")
 		}
 	})
 }
@@ -86,6 +94,41 @@ func TestKeyFileThatArrivesAfterItsBoundaryEndsTheHalt(t *testing.T) {
 			t.Error("the ledger is still halted 30 s after the key file has arrived")
 		}
 	})
+}
+
+// The quorum needs validator 1, whose key directory also has a file that others may read.
+func TestInvalidKeyFileHidesNoOtherKey(t *testing.T) {
+	t.Parallel()
+	for name, isKeyLate := range map[string]bool{"timely key": false, "late key": true} {
+		t.Run(name, func(t *testing.T) {
+			spec := devnet.NewSpec(4)
+			spec.Parameters.EpochRounds = shortEpochRounds
+			nodetest.RunSpec(t, spec, nil, func(t *testing.T, c *nodetest.Cluster) {
+				const cause, rotationTime = "The key directory has an invalid file", 4 * shortEpochRounds * nodetest.RoundInterval
+				s, builder := newSyncTest(t, c), ledgertest.Builder{T: t, Secrets: c.Secrets, NetworkHash: c.Network}
+				builder.SetSeed(1)
+				s.Kill(2)
+				pattern := filepath.Join(s.GetConfig(1).KeyDirectory, "validator-*.key")
+				oldPath := require.Value(filepath.Glob(pattern))[0]
+				require.NoError(t, os.Chmod(oldPath, 0o644))
+				s.settleRotation(&builder, 1, false)
+				if isKeyLate {
+					newPath := slices.DeleteFunc(require.Value(filepath.Glob(pattern)), func(path string) bool { return path == oldPath })[0]
+					require.NoError(t, os.Rename(newPath, newPath+".late"))
+					time.Sleep(rotationTime)
+					require.NoError(t, os.Rename(newPath+".late", newPath))
+				}
+				time.Sleep(rotationTime)
+				if blockCount, _ := s.MeasureBlockGaps(0, 10*time.Second); blockCount == 0 || !hasCause(t, c, 1, cause) {
+					t.Errorf("%d blocks follow the rotation, and the file is named: %t; expected some and true", blockCount, hasCause(t, c, 1, cause))
+				}
+				require.NoError(t, os.Chmod(oldPath, 0o600))
+				if time.Sleep(10 * time.Second); hasCause(t, c, 1, cause) {
+					t.Error("the file is named after its repair")
+				}
+			})
+		})
+	}
 }
 
 // Validator 3, with 20% of stake, is down. The restarted validator has under a third.

@@ -38,10 +38,9 @@ func (n *node) lacksShares() bool {
 
 // reloadKeys reads the key directory again, because a rotation adds files while the validator runs.
 func (n *node) reloadKeys() *keys.Directory {
-	directory, err := keys.LoadDirectory(n.config.KeyDirectory)
-	if err != nil {
-		n.logger.Error("key_directory is unreadable; the keys loaded earlier stay in use", "error", err)
-		return n.keys.Load()
+	directory, err := n.keys.Load().Reload()
+	if n.hasInvalidKeyFile.Store(err != nil); err != nil {
+		n.logger.Error("key_directory has an invalid file; the others, and the keys loaded earlier, stay in use", "error", err)
 	}
 	n.keys.Store(directory)
 	return directory

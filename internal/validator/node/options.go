@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/internal/httplistener"
+	"github.com/dovetail-clearing/dovetail/internal/keys"
 	"github.com/dovetail-clearing/dovetail/internal/logqueue"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 	"github.com/dovetail-clearing/dovetail/internal/vfs"
@@ -43,6 +44,8 @@ type Options struct {
 	syncHistory *syncHistory
 	// lastListener, of Config.APIAddress, has the certificate for a reopening during which its files are invalid.
 	lastListener *atomic.Pointer[httplistener.Listener]
+	// keys outlives it as well, so that an invalid file stops only the first start.
+	keys *atomic.Pointer[keys.Directory]
 }
 
 // BatchSource gives a proposer its batches.
@@ -73,6 +76,7 @@ func (o *Options) setDefaults(config *Config) {
 	}
 	if o.resources == nil {
 		o.resources, o.syncHistory, o.lastListener = newResourceSampler(), new(syncHistory), new(atomic.Pointer[httplistener.Listener])
+		o.keys = new(atomic.Pointer[keys.Directory])
 	}
 	if o.LogOutput == nil {
 		o.LogOutput = logqueue.New(os.Stderr)

@@ -55,7 +55,10 @@ type node struct {
 	// preparedBlock is the latest that prepareChild has verified.
 	preparedBlock atomic.Pointer[protocol.CertifiedBlock]
 
-	keys       atomic.Pointer[keys.Directory]
+	// keys is Options.keys. hasInvalidKeyFile is as of the latest reloadKeys.
+	keys              *atomic.Pointer[keys.Directory]
+	hasInvalidKeyFile atomic.Bool
+
 	membership atomic.Pointer[membership]
 	isGateOpen atomic.Bool
 	// isCutOff and clockOrigin, of consensus.Status, are the monitor's inputs to GetFreshness.
@@ -74,13 +77,17 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 	if err != nil {
 		return err
 	}
-	directory, err := keys.LoadDirectory(config.KeyDirectory)
-	if err != nil {
-		return fmt.Errorf("key_directory: %w", err)
+	if options.keys.Load() == nil {
+		directory, err := keys.LoadDirectory(config.KeyDirectory)
+		if err != nil {
+			return fmt.Errorf("key_directory: %w", err)
+		}
+		options.keys.Store(directory)
 	}
 	syncs := &syncMonitor{FS: options.FS, directory: config.DataDirectory}
 	options.FS = syncs
 	n := &node{
+		keys:           options.keys,
 		syncs:          syncs,
 		candidates:     newCandidates(),
 		siteBroadcasts: siteBroadcasts{keyOffset: uint64(mathrand.Uint32())},
@@ -93,7 +100,6 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 		observedVotes:  make(map[string]protocol.Hash),
 	}
 	n.config, n.options, n.role = config, options, n
-	n.keys.Store(directory)
 	return n.openReplica(ctx, genesis, func(listeners []*httplistener.Listener) error {
 		return n.openPeerNetwork(func() error { return use(n, listeners) })
 	})

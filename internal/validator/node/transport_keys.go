@@ -24,7 +24,7 @@ func (n *node) setTransportKeys(transportKeys [][32]byte) error {
 // It returns errReopen if the keys for the current epoch arrive late, because consensus loads an epoch's keys once.
 func (n *node) runKeyReload(ctx context.Context) error {
 	for sleep(ctx, keyReloadInterval) {
-		if !n.isStalled() {
+		if !n.isStalled() && !n.hasInvalidKeyFile.Load() {
 			continue
 		}
 		if err := n.addTransportKeys(); err != nil {
