@@ -10,3 +10,8 @@ By reading, the same follows if jitter begins while all proposals are large.
 
 **Open.** `addProposalOrder` could ignore a proposal in order until `priorityDelays` has `minDelaySampleCount` samples. With that, `TestLedgerResumesSoonAfterAnOutage/jitter_250ms_partition_3s` took 3.09 s against its 3 s,
 so it was not kept. It would also not cover jitter that begins later, which needs a sample from large proposals.
+
+rounds-slow-phase-leaves-rounds-slow.md removed one way in which that verdict lasts, but not this cause, and the lab runs were not repeated. By reasoning, ignoring every sample from a time
+of short delays would also lose the verdict for a real queue whose proposals have grown large. That needs a measurement at scale.
+
+**Test,** expected to fail: `TestOrderOfProposalsBeforeAnyDelayShowsNoQueue`.

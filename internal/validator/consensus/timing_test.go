@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 )
 
 func TestFirstPriorityTimeoutIsBelowTheMessageDelay(t *testing.T) {
@@ -60,6 +63,22 @@ func TestOnlyLateMessagesInOrderCountAsAQueue(t *testing.T) {
 			t.Errorf("copiesVotes is %t and isSaturated is %t, expected %+v", measured.copiesVotes(), measured.isSaturated(), test)
 		}
 	}
+}
+
+// The proposals of the later rounds are too large to give a sample of their order.
+func TestOrderOfProposalsBeforeAnyDelayShowsNoQueue(t *testing.T) {
+	measured := newTiming(250 * time.Millisecond)
+	for range minDelaySampleCount {
+		measured.addProposalOrder(false)
+	}
+	for range roundSampleCount {
+		measured.addPriorityDelay(500 * time.Millisecond)
+	}
+	var violation error
+	if measured.isQueueing() {
+		violation = errors.New("isQueueing is true, although no late proposal has arrived in order")
+	}
+	require.ExpectFailure(t, "consensus-start-under-load-finds-a-queue", violation)
 }
 
 func TestShortRoundsSlowDownOnlyForMuchLaterTimers(t *testing.T) {
