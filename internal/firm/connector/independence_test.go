@@ -237,3 +237,24 @@ func TestArchivedRetryDelaysNoNewPaymentOfItsRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeRequestCompletesWhileOnlyTheStatusIsSlow(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var isSlow atomic.Bool
+		payer := f.newConnectorWithTransport(func(request *http.Request) (*http.Response, error) {
+			if isSlow.Load() && request.URL.Host == "3" && request.URL.Path == "/v1/status" {
+				<-request.Context().Done()
+				return nil, request.Context().Err()
+			} else if isTransferRead(request) {
+				time.Sleep(200 * time.Millisecond)
+			}
+			return hostRouter{f}.RoundTrip(request)
+		})
+		defer payer.startServing()()
+		payer.requireStatuses(buildCreditTransfer(buildTransaction(1, "1")), "ACSC")
+		isSlow.Store(true)
+		time.Sleep(15 * time.Second)
+		const count = 80
+		payer.requireStatuses(buildPlainStatusRequest(strings.Join(slices.Repeat([]string{formatOriginal(1, 1)}, count), "</TxInf><TxInf>")), strings.Join(slices.Repeat([]string{"ACSC"}, count), ", "))
+	})
+}

@@ -1,13 +1,20 @@
 package connector
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"github.com/dovetail-clearing/dovetail/client"
 	"github.com/dovetail-clearing/dovetail/internal/firm/devnet"
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -74,5 +81,68 @@ func TestWaitInTheConnectorTakesNoneOfAPayeesTime(t *testing.T) {
 			f.Errorf("the payee has the reservations %+v, expected one that lasts at least 10 s", open.Reservations)
 		}
 		payee.requireStatuses(buildStatusReport(buildStatus(2, "<TxSts>ACCP</TxSts>")), "ACSC")
+	})
+}
+
+// newConnectorWithEditedStatus passes each status of the firm's validator to edit.
+func (f *fixture) newConnectorWithEditedStatus(firm protocol.FirmID, edit func(*client.Status)) *testConnector {
+	config := f.buildClientConfig(firm, int(firm))
+	transport := config.HTTPClient.Transport
+	config.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		response, err := transport.RoundTrip(request)
+		if err != nil || request.URL.Path != "/v1/status" {
+			return response, err
+		}
+		defer response.Body.Close()
+		status, edited := new(client.Status), *response
+		if err := json.UnmarshalRead(response.Body, status); err != nil {
+			return nil, err
+		}
+		edit(status)
+		edited.ContentLength, edited.Body = -1, io.NopCloser(bytes.NewReader(encodeJSON(status)))
+		return &edited, nil
+	})}
+	return f.newConnectorWith(config)
+}
+
+func TestNoAgeThatAValidatorReportsMovesAStartOrADeadline(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInstantPayments(1)
+		for number, test := range []struct {
+			name string
+			edit func(*client.Status)
+		}{
+			{"a validator's fast clock", func(status *client.Status) { status.StaleMillis = 7_200_000 }},
+			{"a block that was certified late", func(status *client.Status) { status.LedgerTime -= 12_000 }},
+			{"a head from the disk in a halt", func(status *client.Status) {
+				status.LedgerTime, status.StaleMillis = status.LedgerTime-600_000, 595_000+status.Node.BlockAgeMillis
+			}},
+		} {
+			for _, isRunning := range []bool{false, true} {
+				var isEdited atomic.Bool
+				payer := f.newConnectorWithEditedStatus(0, func(status *client.Status) {
+					if isEdited.Load() {
+						test.edit(status)
+					}
+				})
+				isEdited.Store(!isRunning)
+				stop := payer.startServing()
+				if isRunning {
+					number += 10
+					time.Sleep(5 * time.Second)
+					isEdited.Store(true)
+					time.Sleep(3 * time.Second)
+				}
+				start := "<IntrBkSttlmDt>2027-01-01</IntrBkSttlmDt><SttlmTmReq><FrTm>13:00:00Z</FrTm></SttlmTmReq><ChrgBr>"
+				payer.requireStatuses(buildCreditTransfer(editMessage(buildTransaction(99, "1"), "<ChrgBr>", start)), "PDNG DT01")
+				sendTime := time.Now()
+				payer.requireStatusesAt(withoutWait, buildCreditTransfer(buildInstantTransaction(number, "1")), "PDNG")
+				reservation := require.Value(payer.ledger.GetReservation(f.Context(), protocol.TransferKey{ID: payer.ids.DeriveTransferID(formatUETR(number))}))
+				if duration := time.UnixMilli(int64(reservation.ReserveUntil)).Sub(sendTime); (duration - 14*time.Second).Abs() > 100*time.Millisecond {
+					f.Errorf("with %s, the reservation lasts %s, expected 14 s", test.name, duration)
+				}
+				stop()
+			}
+		}
 	})
 }

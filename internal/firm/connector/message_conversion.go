@@ -99,7 +99,7 @@ func (c *Connector) applyPeriod(ctx context.Context, in *instruction, transactio
 	}
 	switch now := head.GetTime(); {
 	case end.Element != "" && !now.Before(end.Time):
-	case head.GetMinTime().Before(start.Time):
+	case !head.HasReached(start.Time):
 		return iso20022.NewTemporaryReason(iso20022.ReasonInvalidDate, "%s begins at %s, and the connector holds no payment; send the message again then",
 			start.Element, start.Time.UTC().Format(time.RFC3339))
 	case end.Element == "":

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
 const (
@@ -20,30 +19,7 @@ const (
 	refreshTimeout = 10 * time.Second
 	// silenceTimeout is the duration of a refresh from which Cache.IsSilent holds.
 	silenceTimeout = 3 * time.Second
-	// commitMargin and one round bound the usual time from a block's timestamp until a validator has applied it.
-	commitMargin = 2 * time.Second
 )
-
-// Head is what one status of a validator shows.
-type Head struct {
-	Version       protocol.Version
-	RoundInterval time.Duration
-	// ledgerTime is the block's timestamp plus its age at readTime, of which only the monotonic reading is used.
-	ledgerTime, readTime time.Time
-}
-
-// GetMinTime returns the current time on the ledger's clock, less the time that the block took to commit. It advances during a halt,
-// like the timestamp that the next block will get, so it proves nothing about a deadline.
-func (h *Head) GetMinTime() time.Time { return h.ledgerTime.Add(time.Since(h.readTime)) }
-
-// GetTime is GetMinTime, but returns the wall clock if the time of a commit explains the difference.
-func (h *Head) GetTime() time.Time {
-	minTime, wallTime := h.GetMinTime(), time.Now()
-	if lead := wallTime.Sub(minTime); lead > 0 && lead <= h.RoundInterval+commitMargin {
-		return wallTime
-	}
-	return minTime
-}
 
 // Cache is safe for concurrent use.
 type Cache struct {
@@ -135,16 +111,10 @@ func (c *Cache) fetchHead() (*Head, error) {
 	if err != nil {
 		return nil, err
 	}
-	ageMillis := status.StaleMillis
-	if status.Node != nil {
-		ageMillis = max(ageMillis, status.Node.BlockAgeMillis)
-	}
-	head := &Head{
-		Version: status.ProtocolVersion, RoundInterval: time.Duration(status.RoundIntervalMillis) * time.Millisecond,
-		ledgerTime: time.UnixMilli(int64(status.LedgerTime) + ageMillis), readTime: time.Now(),
-	}
+	previous := c.GetCached()
+	head := newHead(status, previous)
 	// A validator of release 0.4 states no interval, and runs no protocol version that changes it.
-	if previous := c.GetCached(); head.RoundInterval == 0 && previous != nil {
+	if head.RoundInterval == 0 && previous != nil {
 		head.RoundInterval = previous.RoundInterval
 	} else if head.RoundInterval == 0 {
 		head.RoundInterval, err = c.ledger.GetRoundInterval(ctx)

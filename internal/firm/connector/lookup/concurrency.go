@@ -67,21 +67,23 @@ func (f *Finder) IsInOutage() bool { return f.HasFallbacks && f.Head.IsSilent() 
 // an answer for ReadTimeout. So a large request completes at any latency, and a failed validator costs one timeout.
 // While the fallbacks carry the payments, that is outageReadTimeout, so a payment that needs a read does not delay the others of its request.
 func (f *Finder) NewReadContext(parent context.Context, count int) (context.Context, context.CancelFunc) {
+	timeout := ReadTimeout
 	if f.IsInOutage() {
-		return lazytimeout.New(parent, outageReadTimeout)
-	} else if count <= 1 {
-		return lazytimeout.New(parent, ReadTimeout)
+		timeout = outageReadTimeout
+	}
+	if count <= 1 {
+		return lazytimeout.New(parent, timeout)
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
-		for delay := ReadTimeout; delay > 0; {
+		for delay := timeout; delay > 0; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-time.After(delay):
 			}
 			if delay = 0; f.lastReadTime.Load() != nil {
-				delay = time.Until(f.lastReadTime.Load().Add(ReadTimeout))
+				delay = time.Until(f.lastReadTime.Load().Add(timeout))
 			}
 		}
 		cancel(context.DeadlineExceeded)
