@@ -116,8 +116,9 @@ func (b *bundler) canFillBundle() bool {
 // bundleSize counts what a bundle holds.
 type bundleSize struct {
 	transferCount, byteCount int
-	isClosed                 bool
-	kind                     protocol.TransferKind // of the last transfer
+	// isClosed is set by a transfer that shares no transaction, and isFull once one has exceeded a limit.
+	isClosed, isFull bool
+	kind             protocol.TransferKind // of the last transfer
 }
 
 // addPayments returns the length of the prefix of payments that fits. A settlement agent's transfer has its own transaction, and so
@@ -126,7 +127,8 @@ func (s *bundleSize) addPayments(payments []*payment) (count int) {
 	for _, next := range payments {
 		canShare := !next.transfer.Kind.NeedsAgent() && next.deadline == 0
 		canJoin := canShare && !s.isClosed && s.kind.CanShareTransaction(next.transfer.Kind)
-		if s.transferCount > 0 && (!canJoin || s.transferCount == protocol.MaxTransactionTransfers || s.byteCount+next.byteCount > maxBundleBytes) {
+		s.isFull = s.transferCount == protocol.MaxTransactionTransfers || s.byteCount+next.byteCount > maxBundleBytes
+		if s.transferCount > 0 && (!canJoin || s.isFull) {
 			break
 		}
 		s.transferCount, s.byteCount, s.isClosed, s.kind = s.transferCount+1, s.byteCount+next.byteCount, !canShare, next.transfer.Kind
@@ -135,23 +137,30 @@ func (s *bundleSize) addPayments(payments []*payment) (count int) {
 	return count
 }
 
-// takeBundle takes ready sequences until one does not fit. It splits only its first, because the rest waits for a round.
+// takeBundle takes the first ready sequence, and each later one that can share its transaction, until that is full. It splits only
+// its first, because the rest waits for a round.
 func (b *bundler) takeBundle() *bundle {
 	taken := new(bundle)
 	var size bundleSize
-	for ; len(b.ready) > 0; b.ready = b.ready[1:] {
-		next := b.ready[0]
-		count := size.addPayments(next.unsigned)
+	var skipped []*sequence
+	index := 0
+	for ; index < len(b.ready) && !size.isClosed; index++ {
+		next, extended := b.ready[index], size
+		count := extended.addPayments(next.unsigned)
 		if len(taken.payments) > 0 && (count < len(next.unsigned) || count > 0 && next.cancelledBundle != taken.sequences[0].cancelledBundle) {
-			break
-		}
-		if count > 0 {
+			if extended.isFull {
+				break
+			}
+			skipped = append(skipped, next)
+		} else if size = extended; count > 0 {
 			part := next.unsigned[:count:count]
 			taken.payments, taken.sequences, taken.parts = append(taken.payments, part...), append(taken.sequences, next), append(taken.parts, part)
 			next.unsigned, next.bundle = next.unsigned[count:], taken
 			taken.waitingCount++
 		}
 	}
+	b.ready = b.ready[index-len(skipped):]
+	copy(b.ready, skipped)
 	return taken
 }
 

@@ -46,7 +46,11 @@ func sendPeriodically(t *testing.T, ledger *client.Client, callCount int, interv
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			startTime := time.Now()
-			if _, err := ledger.Send(ctx, newNumberedTransfer(index, false)); err != nil && !t.Failed() {
+			transfer := newNumberedTransfer(index, false)
+			if index%2 == 1 { // the two kinds cannot share a transaction
+				transfer = protocol.NewQueueable(transfer, protocol.Time(startTime.Add(time.Hour).UnixMilli()), protocol.PriorityNormal)
+			}
+			if _, err := ledger.Send(ctx, transfer); err != nil && !t.Failed() {
 				t.Errorf("Send %d returned %v, expected a settled transfer", index, err)
 			}
 			latencies[index] = time.Since(startTime)

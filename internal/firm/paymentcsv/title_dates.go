@@ -4,13 +4,15 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
 
 const (
 	// dateLabel may have a remark, as in "Payment date (UTC)".
-	dateLabel = `(?i:(?:payment|pay|value|execution|settlement)[ -]?date)(?: ?\([^)\d]*\))?`
+	dateLabel  = `(?i:(?:payment|pay|value|execution|settlement)[ -]?date)(?: ?\([^)\d]*\))?`
+	monthNames = `jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`
 	// wordsPerDate counts a year, a month and a day.
 	wordsPerDate = 3
 )
@@ -19,10 +21,13 @@ var (
 	// datePattern captures a value that has a digit. It may have a delimiter after its weekday, and a comma before its year.
 	datePattern = regexp.MustCompile(cellStart + dateLabel + `[^\pL\d]*(?:(?i:mon|tue|wed|thu|fri|sat|sun)\pL*[^\pL\d]+)?` +
 		`([^,;\t|\d]*\d[^,;\t|(]*(?:(?:, \d\d|,20)\d\d[^,;\t|(]*)?)`)
-	// dateWordPattern splits a date into numbers and month abbreviations, which covers 15th, Sept and 15FEB2027.
-	dateWordPattern = regexp.MustCompile(`(?i)\d+|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`)
-	// zonedClockPattern captures a time of day, its half of the day, and its zone if that is UTC or an offset.
-	zonedClockPattern = regexp.MustCompile(`(?i)(\d\d?:\d\d(?::\d\d)?)(?:\.\d+)? ?([ap]m)? ?(z\b|utc|gmt)?([+-]\d\d(?::?\d\d)?\b)?`)
+	// datePhrasePattern matches numbers and months without another word between them, which covers 15th, Sept and 15FEB2027.
+	datePhrasePattern = regexp.MustCompile(`(?i)(?:(?:\d+(?:(?:st|nd|rd|th)(?: of)?\b)?|(?:` + monthNames + `)\pL*)[^\pL\d]*)+`)
+	dateWordPattern   = regexp.MustCompile(`(?i)\d+|` + monthNames)
+	// zonedClockPattern captures a time of day, its half of the day, its zone, and the hours and minutes of an offset.
+	zonedClockPattern = regexp.MustCompile(`(\d\d?:\d\d(?::\d\d)?)(?:\.\d+)? ?((?i:[ap]m))? ?((?i:z|utc|gmt)\b|[A-Z]{2,5}\b)?(?:([+-]\d\d?):?(\d\d)?\b)?`)
+	// latestZone stands for an unknown one.
+	latestZone = time.FixedZone("", -12*60*60)
 )
 
 // checkDate refuses a title whose payment date is in the future, or has a digit and no reading.
@@ -48,25 +53,43 @@ func listTitleDateReadings(text string, location *time.Location) (readings []tim
 	var clock string
 	if match := zonedClockPattern.FindStringSubmatch(text); match != nil {
 		text, clock = strings.Replace(text, match[0], " ", 1), strings.TrimRight(" "+match[1]+" "+strings.ToUpper(match[2]), " ")
-		if offset, err := time.Parse("-0700", (strings.ReplaceAll(match[4], ":", "") + "00000")[:len("-0700")]); err == nil {
-			location = offset.Location()
-		} else if match[3] != "" {
-			location = time.UTC
-		}
+		location = selectZone(match[3], match[4], match[5], location)
 	}
-	words := dateWordPattern.FindAllString(text, -1)
-	isOneDate := len(words) <= wordsPerDate
-	if !isOneDate && len(words)%wordsPerDate == 1 {
-		words = words[:len(words)-1]
-	}
-	for date := range slices.Chunk(words, wordsPerDate) {
-		// Among further numbers, only a year of four digits shows which three are a date.
-		hasYear := slices.ContainsFunc(date, func(word string) bool { return len(word) == len("2006") })
-		dateReadings := listDateReadings(strings.Join(date, " ")+clock, true, location)
-		if len(dateReadings) == 0 || !isOneDate && !hasYear {
-			return nil
+	for _, phrase := range datePhrasePattern.FindAllString(text, -1) {
+		words := dateWordPattern.FindAllString(phrase, -1)
+		isOneDate := len(words) <= wordsPerDate && strings.TrimFunc(phrase, isSeparator) == strings.TrimFunc(text, isSeparator)
+		if len(words)%wordsPerDate == 1 && len(words)+len(readings) > 1 {
+			words = words[:len(words)-1]
 		}
-		readings = append(readings, dateReadings...)
+		for date := range slices.Chunk(words, wordsPerDate) {
+			// Among further numbers or words, only a full year shows which three are a date.
+			hasYear := slices.ContainsFunc(date, func(word string) bool { return len(word) == len("2006") || len(word) == len("20060102") })
+			dateReadings := listDateReadings(strings.Join(date, " ")+clock, true, location)
+			if len(dateReadings) == 0 || !isOneDate && !hasYear {
+				return nil
+			}
+			readings = append(readings, dateReadings...)
+		}
 	}
 	return readings
+}
+
+// selectZone takes the captures of zonedClockPattern.
+func selectZone(name, hours, minutes string, local *time.Location) *time.Location {
+	if hours != "" {
+		hourCount, _ := strconv.Atoi(hours[1:])
+		offset, err := time.Parse("-07:00", fmt.Sprintf("%c%02d:%02s", hours[0], hourCount, minutes))
+		if err != nil {
+			return latestZone
+		}
+		return offset.Location()
+	}
+	// ParseInLocation gives an unknown name another location than local.
+	switch zoned, _ := time.ParseInLocation("MST", name, local); {
+	case slices.Contains([]string{"Z", "UTC", "GMT"}, strings.ToUpper(name)):
+		return time.UTC
+	case name == "", zoned.Location() == local && local != time.UTC:
+		return local
+	}
+	return latestZone
 }

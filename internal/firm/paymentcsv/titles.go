@@ -3,6 +3,7 @@ package paymentcsv
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -22,22 +23,26 @@ const (
 	countLabel     = `(?i:(?:(?:control|row|record|payment) ?)?count|number of (?:rows|records|payments))`
 	totalLabel     = `(?i:(?:(?:control|grand|batch) ?)?(?:total|sum)(?: ?amount)?)`
 	groupedInteger = `\d{1,3}(?:[,.' ]\d{3})+`
-	decimalNumber  = groupedInteger + `(?:[.,]\d+)?\b|\d+(?:[.,]\d+)?`
+	decimalNumber  = groupedInteger + `(?:[.,]\d+)?|\d+(?:[.,]\d+)?`
+	currencyMark   = `[A-Z]{3}|\([a-z]{3}\)|\pL{0,2}\p{Sc}`
 )
 
 var (
-	// labeledNumberPattern matches a control's label and the first number of its value, in any form. A later cell that starts with
-	// a word is no value. It captures the text from the label to the number's end, a currency in the label, an explicit separator with
-	// what follows it, and the number.
-	labeledNumberPattern = regexp.MustCompile(cellStart + `((?:` + countLabel + `|` + totalLabel + `)(?: +\(?([A-Z]{3})\)?)?` +
-		`(?:( *[:=][^\d,;\t|]*|[ :=]*[,;\t|][^\pL\d]*(?:(?:[A-Z]{3}|\pL{1,2}\p{Sc})[^\pL\d]*)?)| [^\pL\d,;\t|]*)(` + decimalNumber + `))`)
+	labelPattern      = regexp.MustCompile(cellStart + `(` + countLabel + `|` + totalLabel + `)`)
+	countLabelPattern = regexp.MustCompile(countLabel)
+	// firstNumberPattern matches the text after a label, in any form. It captures the separator and the first number. Other words than
+	// a currency can precede that only after a colon, and in the same cell.
+	firstNumberPattern = regexp.MustCompile(`^((?:[^\pL\d]|` + currencyMark + `)+?(?:[:=][^\d,;\t|]*)??|[:=][^\d,;\t|]*)(` + decimalNumber + `)(?:\D|$)`)
+	// explicitSeparatorPattern matches a separator that running text does not have.
+	explicitSeparatorPattern = regexp.MustCompile(`[:=,;\t|]|` + currencyMark)
+	currencyCodePattern      = regexp.MustCompile(`[A-Z]{3}|\([a-z]{3}\)`)
 	// countPattern captures the count.
 	countPattern = regexp.MustCompile(`^` + countLabel + valueSeparator + `(` + groupedInteger + `|\d+)` + cellEnd)
 	// totalPattern captures the currency before the amount, the amount, and the currency after it.
 	totalPattern = regexp.MustCompile(`^` + totalLabel + valueSeparator + `(?:\(?([A-Z]{3})\)?(?:` + valueSeparator + `)?)?(?:\p{Sc} ?)?` +
 		`(` + decimalNumber + `)(?: ?\p{Sc}| ?([A-Z]{3}))?` + cellEnd)
 	groupedIntegerPattern = regexp.MustCompile(`^` + groupedInteger + `$`)
-	groupedNumberPattern  = regexp.MustCompile(`^` + groupedInteger + `\b`)
+	groupedNumberPattern  = regexp.MustCompile(`^` + groupedInteger + `(?:\D|$)`)
 	unquotedCellPattern   = regexp.MustCompile(`^\D*,\d`)
 
 	titleReplacer = strings.NewReplacer(`"`, " ", "_", " ", "\u2019", "'")
@@ -56,23 +61,35 @@ type labeledNumber struct {
 	// text is the title from the label on, and cell its part up to the end of the number's cell.
 	text, cell string
 	number     string
-	// mayBeProse is true if only spaces are between the label and an integer, as in "Total 2027 bonus payments".
+	// mayBeProse is true for a total's integer without an explicit separator, as in "Total 2027 bonus payments".
 	mayBeProse bool
+	isCount    bool
 }
 
 func (t title) listLabeledNumbers() (values []labeledNumber) {
 	text := t.normalizeText()
-	for _, indexes := range labeledNumberPattern.FindAllStringSubmatchIndex(text, -1) {
-		if indexes[4] >= 0 && !isKnownCurrency(text[indexes[4]:indexes[5]]) {
+	for _, indexes := range labelPattern.FindAllStringSubmatchIndex(text, -1) {
+		label, match := text[indexes[2]:indexes[3]], firstNumberPattern.FindStringSubmatch(text[indexes[3]:])
+		if match == nil {
+			continue
+		}
+		separator, number, isCount := match[1], match[2], countLabelPattern.MatchString(label)
+		labelEnd, _, _ := strings.Cut(strings.ReplaceAll(separator, "=", ":"), ":")
+		if slices.ContainsFunc(currencyCodePattern.FindAllString(labelEnd, -1), isOtherWord) {
 			continue // as in "Total YTD: 43200.00"
 		}
-		number, cellEndIndex := text[indexes[8]:indexes[9]], indexes[9]+strings.IndexAny(text[indexes[9]:]+",", ",;\t|")
+		numberEnd := indexes[3] + len(separator) + len(number)
+		cell := text[indexes[2] : numberEnd+strings.IndexAny(text[numberEnd:]+",", ",;\t|")]
 		values = append(values, labeledNumber{
-			text: text[indexes[2]:], cell: strings.TrimSpace(text[indexes[2]:cellEndIndex]), number: number,
-			mayBeProse: indexes[4] < 0 && indexes[6] < 0 && isInteger(number),
+			text: text[indexes[2]:], cell: strings.TrimSpace(cell), number: number,
+			mayBeProse: isInteger(number) && !explicitSeparatorPattern.MatchString(separator) && !isCount, isCount: isCount,
 		})
 	}
 	return values
+}
+
+func isOtherWord(code string) bool {
+	return !isKnownCurrency(strings.ToUpper(strings.Trim(code, "()")))
 }
 
 // checkTitleControl compares value with the rows, and adds to confirmed what it confirms. A value in another form than the grammar's
@@ -101,7 +118,7 @@ func (p *parser) checkTitleControl(value labeledNumber, totals money.Totals, con
 		}
 	}
 	switch {
-	case number != value.number && (value.mayBeProse && err == nil || p.isCountOrTotal(totals, value.number)):
+	case number != value.number && (value.mayBeProse && err == nil || p.isCountOrTotal(totals, value)):
 		return nil
 	case err != nil:
 		return err
@@ -128,9 +145,10 @@ func (p *parser) compareTitleTotal(totals money.Totals, currencyText, amountText
 	return currency, nil
 }
 
-func (p *parser) isCountOrTotal(totals money.Totals, number string) bool {
+func (p *parser) isCountOrTotal(totals money.Totals, value labeledNumber) bool {
+	number := value.number
 	for currency := range totals {
-		if _, err := p.compareTitleTotal(totals, currency.String(), number); err == nil {
+		if _, err := p.compareTitleTotal(totals, currency.String(), number); err == nil && !value.isCount {
 			return true
 		}
 	}

@@ -24,6 +24,7 @@ func TestLabeledTitleIsAControl(t *testing.T) {
 		"Total: USD 1\u00a0314,50", "Total: 1\u202f314,50", "Total: 1\u2019314.50", "Total: $1,314.50", "Total: 1314.50 (2 payments)", "Total;1314.50;Count;2",
 		"Total,1314.50,2", "Total,1314.50,2 payments", "Count,2,5 January 2027", "Payroll January,Total: 1314.50", "Account,4711,Total,1314.50",
 		"Total: 1314.50,2 payments", "Count: 2,10 January 2020", "Control total: 1314.50,2020 payroll", "Total: 1314.50,120 staff", "Count 2,5 January", "Count,2,120 staff",
+		"Total 1,314.50USD", "Total: 1.314,50USD", "Total USD1,314.50", "Total: USD,1314.50", "Total (USD),$1314.50",
 	} {
 		for _, lines := range listTitleVariants(title) {
 			checkReadCases(t, []readCase{
@@ -83,6 +84,7 @@ func TestControlInAnotherFormRefusesACutFile(t *testing.T) {
 	for _, title := range []string{
 		"Count: 2 rows", "Count,2 rows", "Total: 2 payments", "Total: 1,314.50 dollars", "Total 1314.50 net", "Total: 1314.50 NET", "Total: 1314.50 usd", "Total: -1314.50",
 		"Total: US$1,314.50", "Total,US$1314.50", "Total: (1,314.50)", "Total USD: 1314.50.", "Total: about 1314.50", "Total: 1314.50 Count: 2", "Total,USD,1314.50 net",
+		"Count 2 rows", "Total(USD): 1314.50", "Total amount (usd): 1314.50", "Total US$1,314.50", "Total - USD 1,314.50",
 	} {
 		for _, lines := range listTitleVariants(title) {
 			checkReadCases(t, []readCase{
@@ -129,7 +131,7 @@ func TestNoSpellingOfAFuturePaymentDateIsPaid(t *testing.T) {
 				check(label+format(2027, layout)+suffix, "line 1: the payment date")
 				check(label+format(2020, layout)+suffix, titleTestResult)
 			}
-			for _, date := range []string{"15 February", "15-Feb", "February 2027", "2027-W07", "1-15 02 2027"} {
+			for _, date := range []string{"15 February", "15-Feb", "February 2027", "2027-W07", "1-15 02 2027", "15 February at 10 am", "15/02 9am", "15 February - run 10", "15 February at 2000"} {
 				check(label+date+suffix, "line 1: the payment date")
 			}
 		}
@@ -138,5 +140,22 @@ func TestNoSpellingOfAFuturePaymentDateIsPaid(t *testing.T) {
 	check("Payment date: 2027-01-08 13:00 UTC", "can mean a future date")
 	check("Payment date: 2027-01-08 09:00 -05:00", "can mean a future date")
 	check("Payment date: 2027-01-08 13:00 +02:00", titleTestResult)
+	check("Payment date: 2027-01-08 09:00 GMT-5", "can mean a future date")
+	check("Payment date: 2027-01-08 09:00 EST", "can mean a future date")
+	check("Payment date: 15th of January 20 09:00 UTC", titleTestResult)
 	check("Payment date: 2027-01-01 to 2027-01-31", "can mean a future date")
+}
+
+func TestEveryCombinationOfTheGrammarIsAControl(t *testing.T) {
+	for _, separator := range []string{" ", ": ", "=", ",", ";;", ":,", "\t"} {
+		for _, number := range []string{"1314.50", "1,314.50", "1.314,50", "1 314,50"} {
+			for _, form := range []string{"N", "USD N", "USDN", "USD,N", "(USD): N", "USD: $N", "$N", "$ N", "N USD", "NUSD", "N$", "N (net)", "N USD;Page 1"} {
+				title := "Total" + separator + strings.Replace(form, "N", number, 1) + "\n"
+				checkReadCases(t, []readCase{{title + majorHeader + rowStart + "1234.50,a\n", Options{}, "the title states"}})
+				if file, err := Read(strings.NewReader(title+majorHeader+titleTestRows), Options{BatchName: "test"}); err != nil || !file.HasControl {
+					t.Errorf("%q gives the error %v, expected a file with HasControl", title, err)
+				}
+			}
+		}
+	}
 }
