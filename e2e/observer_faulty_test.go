@@ -199,6 +199,19 @@ func TestObserverBelievesNoOutcomeAndResendsWhatItsValidatorLost(t *testing.T) {
 	dependent, observer := n.configureObserver("dependent", faulty.URL).startProcess(), n.configureObserver("observer", faulty.URL, n.urls[0]).startProcess()
 	dependent.waitUntilReady()
 	observer.waitUntilReady()
+	sender := n.newClient(client.Config{URLs: []string{observer.url}, Signer: n.readSigner(0, protocol.RolePayment)})
+	for _, falseOutcome := range []client.Outcome{
+		{Status: client.StatusRefused, Code: client.CodeRateLimited}, {Status: client.StatusRefused, Code: client.CodeInvalidSignature},
+		{Status: client.StatusSettled, Result: protocol.ResultSettled, Position: protocol.Position{Height: 1}},
+	} {
+		faulty.falseOutcome.Store(&falseOutcome)
+		outcome, err := sender.Send(newContext(t), newTransfer(0, 1, 1))
+		if droppedCount := faulty.droppedCount.Swap(0); err != nil || droppedCount == 0 {
+			t.Fatalf("with the false outcome %+v the payment gives %v after %d dropped submissions, expected it to settle after one", falseOutcome, err, droppedCount)
+		}
+		n.requirePositions(outcome)
+	}
+	sender.Close()
 	transaction := &protocol.Transaction{Expiry: protocol.Time(time.Now().Add(time.Hour).UnixMilli()), Transfers: []protocol.Transfer{newTransfer(0, 1, 1)}}
 	require.NoError(t, transaction.Sign(n.genesis.Hash(), n.readSigner(0, protocol.RolePayment)))
 	for index, test := range []struct {

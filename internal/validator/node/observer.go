@@ -217,7 +217,20 @@ func (o *observer) raiseTarget(height uint64) {
 	o.provenHeight.Store(max(height, o.provenHeight.Load()))
 }
 
-func (o *observer) getConsortiumTime() time.Time { return o.options.WallClock() }
+// getConsortiumTime corrects a slow clock, by which old blocks would pass for recent. It takes the earliest time of the current
+// validators, which a faulty one cannot raise.
+func (o *observer) getConsortiumTime() time.Time {
+	var earliest time.Time
+	for _, link := range o.validators.ListLinks() {
+		if reported := time.UnixMilli(int64(link.Report.Time)); link.IsCurrent() && (earliest.IsZero() || reported.Before(earliest)) {
+			earliest = reported
+		}
+	}
+	if now := o.options.WallClock(); now.After(earliest) {
+		return now
+	}
+	return earliest
+}
 
 func (o *observer) releaseLedger() {}
 

@@ -89,6 +89,30 @@ func TestNoFalseReportChangesTheObserversFreshness(t *testing.T) {
 	}
 }
 
+func TestOnlyAllValidatorsTogetherCorrectASlowClock(t *testing.T) {
+	for name, test := range map[string]struct {
+		clockError, secondError, blockAge time.Duration
+		isAvailable                       bool
+	}{
+		"slow clock in a catch-up": {clockError: -time.Hour, blockAge: time.Minute},
+		"one validator is ahead":   {secondError: time.Hour, blockAge: time.Second, isAvailable: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			newValidator := func(clockError time.Duration) upstreamtest.Validator {
+				return upstreamtest.Validator{GetReport: func() api.Report {
+					return api.Report{Height: 1000, Time: protocol.Time(time.Now().Add(clockError).UnixMilli())}
+				}}
+			}
+			o := newTestObserver(t, newValidator(0), newValidator(test.secondError))
+			o.options.WallClock = func() time.Time { return time.Now().Add(test.clockError) }
+			o.commitEmptyBlock(t, test.blockAge)
+			if err := o.GetFreshness().Err; (err == nil) != test.isAvailable {
+				t.Errorf("%s: the observer's error is %v, expected availability %t", name, err, test.isAvailable)
+			}
+		})
+	}
+}
+
 func TestFalseHaltDoesNotKeepAnObserverAvailable(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
