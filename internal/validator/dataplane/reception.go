@@ -62,7 +62,8 @@ type reception struct {
 }
 
 type stalledBroadcasts struct {
-	byteCount int
+	// deliveredBytes are those of the same age that have all their shards.
+	byteCount, deliveredBytes int
 	// peakRate is the highest senderRate among them.
 	peakRate float64
 }
@@ -274,7 +275,8 @@ func (r *reception) mayBeReplay(state *broadcastState, sequence uint64) bool {
 }
 
 // isOverrunning reports whether sender, which is no batcher, exceeds its share and goes on while a whole window of
-// its earlier broadcasts is stalled. An honest sender whose window overran its link has slowed down by then.
+// its earlier broadcasts is stalled. An honest sender whose window overran its link has slowed down by then, or most of
+// its broadcasts arrive.
 //
 // A validator that is behind or outpaced cannot tell: it loses shards itself, and would have to fetch every batch that it refuses.
 func (r *reception) isOverrunning(sender *peer) bool {
@@ -282,7 +284,7 @@ func (r *reception) isOverrunning(sender *peer) bool {
 		return false
 	}
 	stalled, rate := r.stalled[sender], r.shares.getRate(sender)
-	if float64(stalled.byteCount) <= 2*maxBatchBytes+rate*r.capacity.getTargetDelay().Seconds() || rate < stalled.peakRate/2 {
+	if stalled.byteCount <= stalled.deliveredBytes || float64(stalled.byteCount) <= 2*maxBatchBytes+rate*r.capacity.getTargetDelay().Seconds() || rate < stalled.peakRate/2 {
 		return false
 	}
 	return r.shares.exceedsShare(sender, max(r.capacity.getLoad(), minExcessLoad)) && !r.chain.isBatcher(sender.id)
@@ -408,9 +410,14 @@ func (r *reception) maintainBroadcasts() {
 			r.recordDeliveries(a)
 			r.reassignShards(a)
 		}
-		if a.state == stateCollecting && age > r.stretchTimeout(r.capacity.getTargetDelay()) && age < r.stretchTimeout(lossTimeout) {
+		if a.state != stateFailed && age > r.stretchTimeout(r.capacity.getTargetDelay()) && age < r.stretchTimeout(lossTimeout) {
 			stalled := r.stalled[a.sender]
-			r.stalled[a.sender] = stalledBroadcasts{stalled.byteCount + a.Length, max(stalled.peakRate, a.senderRate)}
+			if a.state == stateCollecting {
+				stalled.byteCount, stalled.peakRate = stalled.byteCount+a.Length, max(stalled.peakRate, a.senderRate)
+			} else {
+				stalled.deliveredBytes += a.Length
+			}
+			r.stalled[a.sender] = stalled
 		}
 		if a.isSampled && a.state != stateFailed && age >= r.stretchTimeout(2*r.conditions.spread+queueTarget) && r.now >= a.computeQuietTime() {
 			a.isSampled = false

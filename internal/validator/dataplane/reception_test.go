@@ -31,6 +31,23 @@ func TestOnlyASenderThatGoesOnBehindAStalledWindowIsPenalized(t *testing.T) {
 	}
 }
 
+func TestSenderWhoseRepairsAreSlowIsNotPenalized(t *testing.T) {
+	const sender, repairCount = 2, 26
+	c, prefix := newTestCore(40, 2), uint64(0)
+	c.capacity.baseDelays.Add(20 * time.Millisecond)
+	// After a round without loss, each broadcast lacks shards for 1.3 s.
+	c.runMaintenance(4*lossTimeout, false, func() {
+		prefix++
+		if c.receiveTestShards(sender, prefix, 1); c.now < testRoundInterval {
+			c.reception.releaseBatch(prefix)
+		}
+		c.reception.releaseBatch(prefix - repairCount)
+	})
+	if c.counters.RefusedShards > 0 {
+		t.Errorf("%d shards were refused, expected none", c.counters.RefusedShards)
+	}
+}
+
 func TestSenderWithAStalledBroadcastIsNotTrusted(t *testing.T) {
 	c := newTestCore(8, 2)
 	c.receiveTestShards(2, 1, 1)

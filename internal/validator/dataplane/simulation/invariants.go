@@ -289,6 +289,12 @@ func (s *simulator) checkLatencies() {
 			s.reportViolation(CheckOperations, "an operation of firm %d at %v took %v, and the usual p99 is %v", t.Firm, t.sendTime, latency, r.UsualP99)
 		}
 	}
+	// A batch that is never listed passes checkWaits.
+	for _, f := range s.Faults {
+		if p99, limit := r.ComputeP99(f.Start, f.getEnd(), nil), 2*maxUnbatchedTime+maxHaltFactor*s.longestGap; f.Kind == FaultStall && p99 > limit {
+			s.reportViolation(CheckBoundedWait, "the p99 during the stalls is %v, expected at most %v", p99, limit)
+		}
+	}
 	if len(disturbances) != 1 {
 		return
 	}

@@ -101,6 +101,7 @@ var unitControls = []struct{ name, file, original, replacement, test string }{
 	{"congested_workers", "routing.go", " || c.now-c.capacity.congestionTime < congestionMemory", "", "TestDeadlinesGrowWhileTheWorkersWaitAndTheTimersDoNot"},
 	{"skipped_transaction", "routing.go", "held != nil && held.isHeld()", "held != nil", "TestTransactionThatItsBlockSkippedIsQueuedAgain"},
 	{"wait_after_a_late_block", "routing.go", "(c.chain.drainEnd-c.chain.resumeTimes[0])/2", "never", "TestOtherFirmsTransactionsWaitBrieflyAfterABrieflyOverdueBlock"},
+	{"overrun_with_slow_repairs", "reception.go", "stalled.byteCount <= stalled.deliveredBytes || ", "", "TestSenderWhoseRepairsAreSlowIsNotPenalized"},
 	{"backlog_of_forwards", "forwarder.go", "f.isFilling = f.window.flightBytes <", "_ = f.window.flightBytes <", "TestBacklogThatOutlastsTheForwardRateLeavesInOwnBatches"},
 	{"batches_of_a_proposal", "selection.go", "maxManifestCopies/max(", "100*maxManifestCopies/max(", "TestProposalListsFewerBatchesAmongMoreValidators"},
 }
