@@ -8,4 +8,4 @@
 
 **Not fixed.** The wait could end at once if the transport told peers that it hears, and that ignore its pings, from those that it does not hear. That is untried.
 
-**Test.** `TestEveryValidatorThatNoQuorumHearsIsNotReadyWithinFourSeconds` is expected to fail.
+**Test.** `TestIsolationIsReportedWithinFourSecondsAlsoIfItDelaysTheRound` is expected to fail. An earlier one searched for a case in a running cluster, and found none in some runs after later changes to consensus, so the share of slow cases may have fallen.

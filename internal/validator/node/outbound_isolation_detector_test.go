@@ -1,9 +1,11 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/transport"
 )
 
@@ -20,4 +22,25 @@ func TestOnlyABlockProposedAfterTheFirstUnansweredPingMakesAValidatorOutboundIso
 			t.Errorf("isOutboundIsolated is %t for a head proposed %v after the partition, expected %t", isOutboundIsolated, proposalOffset, expected)
 		}
 	}
+}
+
+func TestIsolationIsReportedWithinFourSecondsAlsoIfItDelaysTheRound(t *testing.T) {
+	const proposalOffset, certificateOffset = 2 * time.Second, 3400 * time.Millisecond
+	partitionTime := time.Now()
+	var detector outboundIsolationDetector
+	elapsed := transport.ProbeDuration
+	for ; elapsed < time.Minute; elapsed += stallCheckInterval {
+		headAge := elapsed + 100*time.Millisecond
+		if elapsed >= certificateOffset {
+			headAge = elapsed - proposalOffset
+		}
+		if detector.updateVerdict(partitionTime.Add(elapsed), headAge, false, false) {
+			break
+		}
+	}
+	var violation error
+	if elapsed > 4*time.Second {
+		violation = fmt.Errorf("the verdict comes %v after the partition", elapsed)
+	}
+	require.ExpectFailure(t, "isolation-verdict-waits-for-a-block", violation)
 }

@@ -1,12 +1,10 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dovetail-clearing/dovetail/client"
-	"github.com/dovetail-clearing/dovetail/internal/testtools/require"
 	"github.com/dovetail-clearing/dovetail/internal/validator/node/nodetest"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
@@ -47,25 +45,6 @@ func TestValidatorThatNoQuorumHearsIsNotReadyWithinFourSeconds(t *testing.T) {
 			c.Isolate()
 			time.Sleep(3*nodetest.RoundInterval + 400*time.Millisecond)
 		}
-	})
-}
-
-func TestEveryValidatorThatNoQuorumHearsIsNotReadyWithinFourSeconds(t *testing.T) {
-	t.Parallel()
-	nodetest.Run(t, 7, nil, func(t *testing.T, c *nodetest.Cluster) {
-		var violation error
-		// About one attempt in four fails.
-		for attempt := 0; attempt < 80 && violation == nil; attempt++ {
-			isolated := 3 + attempt%4
-			c.Links.SetFilter(func(from, to int, _ []byte) bool { return from != isolated || to > 2 })
-			time.Sleep(4 * time.Second)
-			if getReadinessCode(t, c, protocol.ValidatorID(isolated)) == "" {
-				violation = fmt.Errorf("validator %d is ready 4 s after its isolation", isolated)
-			}
-			c.Isolate()
-			time.Sleep(3*nodetest.RoundInterval + 300*time.Millisecond)
-		}
-		require.ExpectFailure(t, "isolation-verdict-waits-for-a-block", violation)
 	})
 }
 
