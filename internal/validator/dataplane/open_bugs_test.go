@@ -13,8 +13,9 @@ func TestReceiverBehindAFullLinkPenalizesNoSender(t *testing.T) {
 	const sender = 2
 	c, prefix := newTestCore(40, 2), uint64(0)
 	c.runMaintenance(lossTimeout, false, func() {
-		prefix++
-		c.receiveTestShards(sender, prefix, 1)
+		if prefix++; prefix%2 == 0 {
+			c.receiveTestShards(sender, prefix, 1)
+		}
 	})
 	var violation error
 	if c.limits.wasPenalized(c.findPeer(sender)) {
