@@ -1,10 +1,10 @@
-# Three classes divide a sender's share
+# Four classes divide a sender's share
 
 **Problem.** The queue divided by signing firm, and the rate, the uncertified bytes and the block by sender. Three bugs followed: [a late revocation](../bugs/limit-flood-delays-revocation.md),
 [refusals](../bugs/limit-firm-refused-at-own-validator.md) and [delays](../bugs/limit-full-blocks-delay-host-firm.md) of a validator's own firm.
 
-**Rule.** A sender's share is its firm's. Its queue, its uncertified bytes and its part of a block each distinguish operations, the own firm's transfers and other firms' transfers.
-Operations go first. The own firm has 50 to 90% of the rest, so that its flood starves neither a fallback's clients nor forwards.
+**Rule.** A sender's share is its firm's. Its queue, its uncertified bytes and its part of a block each distinguish operations from transfers, and the own firm from other firms.
+The own firm's operations go first, and other firms' have up to a tenth of the rate: with one class for both, [one firm's operations](../bugs/share-foreign-operations-delay-revocation.md) were a flood without a limit. The own firm has 50 to 90% of the rest, so that its flood starves neither a fallback's clients nor forwards.
 
 A receiver takes the class from the batch's content, so no message changed, and a faulty sender can only reorder its own share. A batch that mixes firms counts as other firms'.
 So a sender cuts the two classes of transfers separately once it holds more of other firms' than its part of one block.
@@ -20,4 +20,4 @@ So a sender cuts the two classes of transfers separately once it holds more of o
 **Open.** Two other firms share one class, so in full blocks a firm at a fallback can wait behind a third firm's flood there. Its own validators are not affected.
 If faulty senders fill twice the limit of uncertified bytes, receivers refuse every batch of a sender above its share, its operations included.
 
-**Size.** The aim was fewer lines. The classes and the sender's check of the receivers' limits added most of 300 to `dataplane` and `mempool`.
+**Size.** The aim was fewer lines. The classes and the sender's check of the receivers' limits added most of 350 to `dataplane` and `mempool`.

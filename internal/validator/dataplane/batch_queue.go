@@ -17,6 +17,8 @@ const (
 
 	// While both wait, a sender's own firm has from minOwnShare to maxOwnShare of what it sends, and other firms the rest.
 	minOwnShare, maxOwnShare = 0.5, 0.9
+	// Other firms' operations precede the transfers, with up to otherOperationShare of the sender's rate.
+	otherOperationShare = 0.1
 )
 
 // computeFillTime returns the time in which a sender should fill minBatchBytes, at any round interval.
@@ -35,17 +37,20 @@ func (e *environment) computeBatchInterval() time.Duration {
 type trafficClass uint8
 
 const (
-	classOperations trafficClass = iota
+	classOwnOperations trafficClass = iota
+	classOtherOperations
 	classOwnFirm
 	classOtherFirms
 )
 
 // classify takes a nil sender for a batch that was pulled.
 func classify(sender *peer, firm protocol.FirmID, isOperation bool) trafficClass {
-	switch {
+	switch isOwn := sender != nil && sender.firm.id == firm; {
+	case isOperation && isOwn:
+		return classOwnOperations
 	case isOperation:
-		return classOperations
-	case sender != nil && sender.firm.id == firm:
+		return classOtherOperations
+	case isOwn:
 		return classOwnFirm
 	}
 	return classOtherFirms
@@ -122,10 +127,6 @@ func (q *batchQueue) getFlow(firm protocol.FirmID, isOperation bool) *fairqueue.
 }
 
 func (q *batchQueue) hasForwards() bool { return q.forwardedBytes > 0 }
-
-func (q *batchQueue) hasOwnOperation() bool {
-	return !q.classes[classOperations].IsEmpty() && q.getFlow(q.self.firm.id, true).Len() > 0
-}
 
 func (q *batchQueue) hasTransaction(fingerprint uint64) bool { return q.items[fingerprint] != nil }
 
@@ -230,7 +231,7 @@ func (q *batchQueue) cutBatch(source cutSource, maxByteCount int, divert func(Qu
 // findForwardable returns the queue with the next transaction to forward, or nil. The own firm's operations get a batch at once.
 // With that for other firms' too, one firm could make every validator send small batches.
 func (q *batchQueue) findForwardable() *classQueue {
-	if operations := &q.classes[classOperations]; !operations.IsEmpty() && !q.hasOwnOperation() {
+	if operations := &q.classes[classOtherOperations]; !operations.IsEmpty() {
 		return operations
 	}
 	if queue := q.selectQueue(q.getTransfers()); !queue.IsEmpty() {

@@ -79,6 +79,10 @@ type Core struct {
 	isSampling bool
 	// hasStaleBacklog reports that a build has dropped a submission since the latest sweep.
 	hasStaleBacklog bool
+	// hasShrunkBuild reports that a build has made a small batch of a large cut since the latest cut.
+	hasShrunkBuild bool
+	// otherOperationTime is the earliest time of the next batch of classOtherOperations.
+	otherOperationTime time.Duration
 	// nextSweepTime is never while a CheckObsolete awaits its event.
 	nextSweepTime time.Duration
 }
@@ -142,7 +146,7 @@ func (c *Core) handleTick(event Tick) {
 // GetDeadline returns when the next Tick is due.
 func (c *Core) GetDeadline() time.Duration {
 	_, cutTime := c.planCut()
-	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), cutTime, c.getOperationCutTime(), c.sites.getHeartbeatTime())
+	return min(c.getMaintenanceTime(), c.forwarder.getFlushTime(), cutTime, c.getOperationCutTime(classOwnOperations), c.getOperationCutTime(classOtherOperations), c.sites.getHeartbeatTime())
 }
 
 func (c *Core) getMaintenanceTime() time.Duration {
@@ -226,9 +230,11 @@ func (c *Core) handleMessage(from protocol.ValidatorID, message Message) {
 // startJob gives a worker operations, or else this validator's own batch, which the window bounds, or else what a block
 // requires, or else another received batch. It reports false if there is none.
 func (c *Core) startJob() bool {
-	if c.getOperationCutTime() <= c.now {
-		c.startBuild(c.queue.cutBatch(c.queue.getClass(classOperations), maxBatchBytes, c.deferQueuedCopy))
-		return true
+	for _, class := range [...]trafficClass{classOwnOperations, classOtherOperations} {
+		if c.getOperationCutTime(class) <= c.now {
+			c.startBuild(c.cutOperations(class))
+			return true
+		}
 	}
 	if source, cutTime := c.planCut(); cutTime <= c.now {
 		c.startBuild(c.cutBatch(source))

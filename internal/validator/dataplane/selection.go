@@ -93,7 +93,7 @@ type blockFlow struct {
 }
 
 // classWeights divide a firm's part of a block.
-var classWeights = [...]float64{classOperations: 100, classOwnFirm: maxOwnShare, classOtherFirms: 1 - maxOwnShare}
+var classWeights = [...]float64{classOwnOperations: 100, classOwnFirm: maxOwnShare, classOtherOperations: (1 - maxOwnShare) * 2 / 3, classOtherFirms: (1 - maxOwnShare) / 3}
 
 // sortByPriority returns candidates in the order in which they enter a block with limits.
 func (c *Core) sortByPriority(candidates []*heldBatch, limits BlockLimits) []*heldBatch {
@@ -118,7 +118,7 @@ func (c *Core) sortByPriority(candidates []*heldBatch, limits BlockLimits) []*he
 	}
 	// Each sort orders the batches within the flows of the next, and decides its ties.
 	sorted := sortFairly(candidates, computeCost, getSenderFlow)
-	slices.SortStableFunc(sorted, func(a, b *heldBatch) int { return cmp.Compare(a.getClass(), b.getClass()) })
+	slices.SortStableFunc(sorted, func(a, b *heldBatch) int { return cmp.Compare(classWeights[b.getClass()], classWeights[a.getClass()]) })
 	sorted = sortFairly(sortFairly(sorted, computeCost, getClassFlow), computeCost, getFirmFlow)
 
 	// A fair queue serves one batch of every flow first, whatever its weight, and those alone can fill the block. So the

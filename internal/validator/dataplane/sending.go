@@ -120,6 +120,9 @@ func (c *Core) computeCutTime(source cutSource) time.Duration {
 
 // limitCutTime returns never while the receivers' limits postpone a batch of byteCount that is due at dueTime.
 func (c *Core) limitCutTime(dueTime time.Duration, byteCount int) time.Duration {
+	if c.hasShrunkBuild {
+		byteCount = 0 // Cuts that only look large could take every token before a small batch, such as an operation's, may.
+	}
 	if dueTime <= c.now && !c.limits.maySendBatch(byteCount, c.buildCount) {
 		return never
 	}
@@ -144,13 +147,31 @@ func (c *Core) computeBacklogBatchBytes() int {
 	return min(max(byteCount, minBatchBytes), maxBatchBytes)
 }
 
-// getOperationCutTime ignores the rate, the held bytes and an overdue block, so that none delays the revocation of a key.
-func (c *Core) getOperationCutTime() time.Duration {
-	operations := &c.queue.classes[classOperations]
-	if operations.IsEmpty() || !c.canSend() || c.freeWorkerCount == 0 || c.window.isSilent() || !c.isSender && !c.queue.hasOwnOperation() {
+// getOperationCutTime ignores the window, other classes' held bytes and an overdue block, so that no flood of transfers delays the
+// revocation of a key.
+func (c *Core) getOperationCutTime(class trafficClass) time.Duration {
+	operations := &c.queue.classes[class]
+	if operations.IsEmpty() || !c.canSend() || c.freeWorkerCount == 0 || c.window.isSilent() {
 		return never
 	}
-	return c.limitCutTime(operations.lastCutTime+c.computeBatchInterval(), operations.GetTotalCost())
+	dueTime := operations.lastCutTime + c.computeBatchInterval()
+	if class == classOtherOperations {
+		if !c.isSender || c.limits.exceedsHeldShare(c.self, 1, class) {
+			return never
+		}
+		dueTime = max(dueTime, c.otherOperationTime)
+	}
+	return c.limitCutTime(dueTime, operations.GetTotalCost())
+}
+
+func (c *Core) cutOperations(class trafficClass) (transactions []QueuedTransaction, byteCount int) {
+	if class == classOwnOperations {
+		return c.queue.cutBatch(c.queue.getClass(class), maxBatchBytes, c.deferQueuedCopy)
+	}
+	c.updateRate()
+	transactions, byteCount = c.queue.cutBatch(c.queue.getClass(class), minBatchBytes, c.deferQueuedCopy)
+	c.otherOperationTime = c.now + scaleDuration(time.Second, float64(computeCharge(byteCount))/(otherOperationShare*c.window.getRate()))
+	return transactions, byteCount
 }
 
 // cutBatch takes the transactions of the next batch from a source of planCut.
@@ -185,7 +206,7 @@ func (c *Core) startBuild(transactions []QueuedTransaction, byteCount int) {
 	job.flight.senderRate = c.shares.getRate(c.self)
 	copy(job.Header.Metadata[:], codec.Encode(&report))
 	c.shares.recordBroadcast(c.self, shardBytes, report)
-	c.buildCount++
+	c.buildCount, c.hasShrunkBuild = c.buildCount+1, false
 	c.emit(job)
 	c.routeQueue()
 }
@@ -228,6 +249,7 @@ func (c *Core) handleBuiltBatch(event BatchBuilt) {
 		}
 		c.window.refundFlight(job.flight, 1-float64(event.Batch.ByteCount)/float64(job.byteCount))
 		c.limits.admitBatch(c.self, event.Batch.ByteCount)
+		c.hasShrunkBuild = c.hasShrunkBuild || event.Batch.ByteCount < minBatchBytes/2 && job.byteCount >= minBatchBytes/2
 		c.reception.sendCodeword(event.Codeword, job.flight)
 		c.reception.copyAssignments(event.Codeword, job.Parity)
 		c.insertBatch(event.Batch, c.self, true, listableTime)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetail-clearing/dovetail/internal/validator/erasure"
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
@@ -33,6 +34,11 @@ func TestFullBlockListsOperationsAndTheOwnFirmForAnyPlacementOfAFlood(t *testing
 			}
 		}
 		transfers := c.holdContent(sender, 500, Content{Firm: sender.firm.id, HasOneFirm: true})
+		if other := (sender.firm.id + 1) % protocol.FirmID(c.firmCount); other != flooder && flooder == sender.firm.id {
+			for range 20 {
+				c.holdContent(sender, maxBatchBytes, Content{Firm: other, HasOneFirm: true, HasOnlyOperations: true})
+			}
+		}
 		operation := c.holdContent(sender, 200, Content{Firm: flooder, HasOneFirm: true, HasOnlyOperations: true})
 		manifest := c.SelectBatches(c.now)
 		if !slices.Contains(manifest, operation) || flooder != sender.firm.id && !slices.Contains(manifest, transfers) {
@@ -77,4 +83,68 @@ func TestOwnFirmKeepsItsShareOfTheQueueBesideALargerFirm(t *testing.T) {
 	}
 	ownBytes, otherBytes := 500_000-c.admission.countFirmBytes(0), 500_000-c.admission.countFirmBytes(1)
 	requireNear(t, "the own firm's bytes", float64(ownBytes), maxOwnShare*float64(ownBytes+otherBytes))
+}
+
+// runSender lets a quorum acknowledge each batch at once. submit runs in each step, and build returns the bytes that a job keeps.
+func (c *Core) runSender(duration time.Duration, submit func(), build func(*BuildBatch) int) {
+	c.freeWorkerCount = 4
+	for end := c.now + duration; c.now < end; {
+		c.chain.lastBlockTime = c.now
+		submit()
+		for _, action := range slices.Clone(c.Handle(c.now+5*time.Millisecond, Tick{})) {
+			if job, isBuild := action.(*BuildBatch); isBuild {
+				batch := &Batch{Hash: protocol.Hash{byte(c.random.Uint32()), byte(c.random.Uint32()), byte(c.random.Uint32())}, ByteCount: build(job)}
+				c.handleBuiltBatch(BatchBuilt{Job: job, Batch: batch, Codeword: testCodeword{erasure.Header{ID: job.Header.ID, Length: 1, ShardCount: 3}}})
+				for _, other := range c.current {
+					c.handleAcknowledgment(other, []uint64{GetHashPrefix(batch.Hash)})
+				}
+			}
+		}
+	}
+}
+
+func TestOperationIsCutBesideAFloodThatBuildsDiscard(t *testing.T) {
+	c, fingerprint, isCut := newTestCore(4, 1), uint64(1), false
+	submitFlood := func() {
+		if fingerprint++; c.queue.getByteCount() < maxBatchBytes {
+			c.handleSubmission(newTestTransaction(fingerprint, 0, maxBatchBytes))
+		}
+	}
+	discardMost := func(job *BuildBatch) int {
+		isCut = isCut || job.Transactions[0].IsOperation
+		return 200
+	}
+	c.runSender(10*time.Second, submitFlood, discardMost)
+	operation := newTestTransaction(1, 0, 200)
+	operation.IsOperation = true
+	c.handleSubmission(operation)
+	if c.runSender(time.Second, submitFlood, discardMost); !isCut {
+		t.Error("the operation has no batch after 1 s")
+	}
+}
+
+func TestOtherFirmsOperationsTakeOnlyTheirShareOfTheRate(t *testing.T) {
+	const duration = 10 * time.Second
+	c, fingerprint := newTestCore(60, 1), uint64(0)
+	var operationBytes int
+	var peakRate float64
+	c.runSender(duration, func() {
+		c.capacity.bytesPerSecond, peakRate = minCapacity, max(peakRate, c.window.getRate())
+		for firm := range protocol.FirmID(2) {
+			if fingerprint++; c.CheckAdmission(c.now, firm, firm == 1) == nil {
+				transaction := newTestTransaction(fingerprint, firm, minBatchBytes)
+				transaction.IsOperation = firm == 1
+				c.handleSubmission(transaction)
+			}
+		}
+		c.window.acknowledgedRate = 0
+	}, func(job *BuildBatch) int {
+		if job.Transactions[0].IsOperation {
+			operationBytes += job.byteCount
+		}
+		return job.byteCount
+	})
+	if limit := minBatchBytes + int(otherOperationShare*peakRate*duration.Seconds()); operationBytes == 0 || operationBytes > limit {
+		t.Errorf("%d bytes of operations were sent, expected from 1 to %d", operationBytes, limit)
+	}
 }

@@ -102,6 +102,9 @@ var unitControls = []struct{ name, file, original, replacement, test string }{
 	{"skipped_transaction", "routing.go", "held != nil && held.isHeld()", "held != nil", "TestTransactionThatItsBlockSkippedIsQueuedAgain"},
 	{"wait_after_a_late_block", "routing.go", "(c.chain.drainEnd-c.chain.resumeTimes[0])/2", "never", "TestOtherFirmsTransactionsWaitBrieflyAfterABrieflyOverdueBlock"},
 	{"overrun_with_slow_repairs", "reception.go", "stalled.byteCount <= stalled.deliveredBytes || ", "", "TestSenderWhoseRepairsAreSlowIsNotPenalized"},
+	{"shrunk_builds", "sending.go", "if c.hasShrunkBuild {", "if false {", "TestOperationIsCutBesideAFloodThatBuildsDiscard"},
+	{"share_of_other_operations", "sending.go", "max(dueTime, c.otherOperationTime)", "max(dueTime, 0)", "TestOtherFirmsOperationsTakeOnlyTheirShareOfTheRate"},
+	{"class_of_other_operations", "batch_queue.go", "case isOperation && isOwn:", "case isOperation:", "TestFullBlockListsOperationsAndTheOwnFirmForAnyPlacementOfAFlood"},
 	{"backlog_of_forwards", "forwarder.go", "f.isFilling = f.window.flightBytes <", "_ = f.window.flightBytes <", "TestBacklogThatOutlastsTheForwardRateLeavesInOwnBatches"},
 	{"batches_of_a_proposal", "selection.go", "maxManifestCopies/max(", "100*maxManifestCopies/max(", "TestProposalListsFewerBatchesAmongMoreValidators"},
 }
