@@ -6,6 +6,7 @@ Each file records one problem, the options that were tried with their numbers, a
 
 | Record | Status |
 | --- | --- |
+| [A validator uses only a clock that peers agree with](decisions/agreed-clock.md) | Current |
 | [Firms' allowances](decisions/allowances.md) | Current |
 | [Stale answers, and the API's shared resources](decisions/api-freshness-and-sharing.md) | Current |
 | [Which refusals are definite](decisions/api-refusals.md) | Current |
@@ -13,12 +14,14 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Concurrent requests to S3](decisions/archive-concurrency.md) | Current |
 | [The archive](decisions/archive.md) | Current |
 | [Draining a backlog](decisions/backlog-drain.md) | **Partly superseded** by [late-rounds](decisions/late-rounds.md), [one-rate](decisions/one-rate.md) |
+| [The CPU time of a batch among 2,000 validators](decisions/batch-cpu.md) | Current |
 | [Ed25519 batch verification](decisions/batch-verification.md) | Current |
 | [Batchers against batching at the ingress validator](decisions/batchers.md) | **Superseded** by [shared-window](decisions/shared-window.md) |
 | [Allocating beacon shares to firms](decisions/beacon-share-allocation.md) | Current |
+| [Why a busy host's backlog lasts](decisions/busy-hosts.md) | Current |
 | [From 83,000 to 250,000 transfers a second](decisions/capacity.md) | Current |
-| [Downloading missed blocks](decisions/catch-up.md) | Current |
 | [A lagging validator that does not gain](decisions/catch-up-rate.md) | Current |
+| [Downloading missed blocks](decisions/catch-up.md) | Current |
 | [Sharing the sending rate between channels](decisions/channel-priority.md) | Current |
 | [Cheap retries](decisions/cheap-retries.md) | Current |
 | [Certified checkpoints](decisions/checkpoints.md) | Current |
@@ -26,8 +29,9 @@ Each file records one problem, the options that were tried with their numbers, a
 | [The Go client: joining, hedging and pacing](decisions/client-dispatcher.md) | Current |
 | [The Go client spreads a high rate](decisions/client-spread.md) | Current |
 | [Committee size and threshold](decisions/committee-size.md) | Current |
-| [A validator uses only a confirmed clock](decisions/confirmed-clock.md) | Current |
+| [A validator uses only a confirmed clock](decisions/confirmed-clock.md) | **Superseded** by [agreed-clock](decisions/agreed-clock.md) |
 | [20,000 open requests a second in one connector](decisions/connector-http2.md) | Current |
+| [A connector keeps the ledger's head in a cache](decisions/connector-ledger-head.md) | Current |
 | [The connector's descriptors, daily limits and audit file](decisions/connector-local-limits.md) | Current |
 | [Final answers, order and limits in the connector](decisions/connector-outcomes.md) | Current |
 | [Pending transfers in the connector](decisions/connector-pending.md) | Current |
@@ -63,12 +67,12 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Votes get the links while a block is overdue](decisions/late-rounds.md) | Current |
 | [The slowest transfers beside hosts that lose CPU time](decisions/latency-tail.md) | **Partly superseded** by [hedges-on-a-slow-ledger](decisions/hedges-on-a-slow-ledger.md) |
 | [The CPU time after a batch is decoded](decisions/ledger-cpu.md) | Current |
-| [The CPU time of a batch among 2,000 validators](decisions/batch-cpu.md) | Current |
 | [Layout of the store](decisions/ledger-storage.md) | **Partly superseded** by [state-table](decisions/state-table.md), [state-beyond-the-cache](decisions/state-beyond-the-cache.md) |
 | [The ledger's cost at 200,000 transfers a block](decisions/ledger-throughput.md) | Current |
 | [Ledger time under wrong clocks](decisions/ledger-time.md) | **Partly superseded** by [confirmed-clock](decisions/confirmed-clock.md) |
 | [Listing by a window of answers, and repair by offers](decisions/listing.md) | Current |
 | [One queue before the log](decisions/log-queue.md) | Current |
+| [A quorum whose block is lost](decisions/lost-blocks.md) | **Undone** |
 | [Observers](decisions/observers.md) | Current |
 | [The OCI image](decisions/oci-image.md) | Current |
 | [1,000 validators on one host](decisions/one-host-efficiency.md) | Current |
@@ -114,6 +118,7 @@ Each file records one problem, the options that were tried with their numbers, a
 | [Why the README's limits stay](decisions/stated-limits.md) | Current |
 | [Failed syncs, truncated indexes and the storage version](decisions/storage-recovery.md) | Current |
 | [A period counts quorum round trips](decisions/tick-votes.md) | Current |
+| [Four classes divide a sender's share](decisions/traffic-classes.md) | Current |
 | [The CPU time for each transfer](decisions/transfer-cpu.md) | Current |
 | [Tuning rules in release 0.5](decisions/tuning-rules.md) | Current |
 | [Noticing that no quorum hears a validator](decisions/unheard-verdict.md) | Current |

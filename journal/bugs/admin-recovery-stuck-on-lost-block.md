@@ -6,10 +6,7 @@ Script: `admin-recovery-stuck-on-lost-block`, by a model tester.
 
 **Cause.** The survivor's lock and commit quorum spread to the recovered validators, and named a block that nobody could serve.
 
-**Fix.** After an operators' recovery, validators exchange what they hold, and abandon a block that nobody has. [lost-blocks.md](../decisions/lost-blocks.md) has the rule and its safety argument. The status explains the wait, and the log has the block's hash.
+**Not fixed.** Commit c6f355a9 let validators abandon a block that nobody holds, and was undone because it could fork the ledger. [lost-blocks.md](../decisions/lost-blocks.md) has that rule, the fork, and what to try next.
+The manual has the steps that the tester found to resume the ledger.
 
-**Failed attempt.** The first version ignored only received commit quorums. An aggregator built the quorum again from resent votes, and waited another 18 s.
-
-**Cost.** Such a recovery takes about 20 s more than one without a lost block. Outside a recovery no message is sent.
-
-**Tests.** `TestRecoveryAbandonsOnlyLostBlocks` in the simulator, which also passed once on 800 scenarios, and `consensus/recovery_test.go` for each condition.
+**Test.** `TestRecoveryResumesALedgerWhoseNextBlockIsLost` is expected to fail.

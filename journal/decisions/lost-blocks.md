@@ -1,5 +1,7 @@
 # A quorum whose block is lost
 
+**This rule was built in c6f355a9, and undone:** see [the last section](#why-it-was-undone).
+
 **Problem.** A prepare vote promises that its signer keeps the block. If every signer loses its disk, a survivor can still have the prepare or commit quorum.
 Status replies spread it, only that block is justified, and nobody can validate it. See [the bug](../bugs/admin-recovery-stuck-on-lost-block.md).
 
@@ -41,3 +43,17 @@ If the block is lost, its signers, over 2/3 of stake, are empty or gone. The int
 - A faulty validator can object forever. `dovetail status` names it, and its firm can stop it.
 - Releases 0.4 and 0.5 drop the report as malformed, so they neither abandon nor object. A block that they hold is downloaded from them as before. They cannot read an authorized record, until the first block after the recovery replaces it.
 - The rule depends on no protocol version, because it changes no signed message, and no validity of a block or certificate.
+
+## Why it was undone
+
+A model tester showed a fork on real processes, in 6 of 6 runs that followed the procedure (`abandon-retry-applies-abandoned-block`). The argument above assumes that a lost block stays lost. But **a batch's hash covers only its transactions,
+so a client's retry creates the lost batch again.**
+
+A survivor with 5% of stake had the certificate of block H+1, and missed the new one: it was cut off for a few seconds, or ran release 0.5. Its apply waited in `Pool.Require`, and its catch-up kept the verified header. After the retry
+it applied the abandoned blocks, and answered `settled` at a position that the others did not have. Without a retry it stayed at H until a restart. That is worse than a halt that operators can end.
+
+To try next, on top of that commit:
+
+- Cancel both waits when a block is abandoned.
+- While a verified block lacks its batches and peers prove a later height, fetch its header again, and take the peers' chain.
+- Neither helps a survivor that runs 0.5, so the procedure must also stop every survivor first. A certificate is only in memory, so the rule could then abandon locks alone.

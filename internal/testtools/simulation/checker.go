@@ -24,7 +24,6 @@ var (
 	ErrHiddenLock           = errors.New("timeout below a commit")
 	ErrUnretainedBlock      = errors.New("prepare without durable data")
 	ErrForgottenRoundPeriod = errors.New("status below a vote")
-	ErrUnsafeAbandonment    = errors.New("abandonment of an available block")
 	ErrShrunkLedger         = errors.New("shown height decreased")
 	ErrEarlyShare           = errors.New("early seed share")
 	ErrFalseAccusation      = errors.New("evidence against an honest validator")
@@ -198,29 +197,8 @@ func (s *simulator) checkCommit(p *process, m *consensus.CommitVote) {
 	if !s.canFormQuorum(m.Round, s.buildPrepareVote(m.BlockVote).Digest(s.network)) {
 		s.reportViolation("%w: validator %d in %+v", ErrUnsupportedCommit, p.id, m.RoundPeriod)
 	}
-	if s.blocks[m.Block].isAbandoned {
-		return
-	}
 	if earlier, isPresent := s.checker.committable[m.Round]; (!isPresent || m.Period < earlier.Period) && s.canFormQuorum(m.Round, m.Digest(s.network)) {
 		s.checker.committable[m.Round] = m.BlockVote
-	}
-}
-
-// checkAbandonment fails if a reachable honest validator can serve the block. Otherwise its quorums no longer bind anybody.
-func (p *process) checkAbandonment(abandoned consensus.ReportAbandonedBlock) {
-	p.result.AbandonmentCount++
-	block := p.blocks[abandoned.Hash]
-	for _, peer := range p.processes {
-		if peer.behavior == Honest && p.canFetch(p, peer) && peer.hasDurableBatches(block) {
-			p.reportViolation("%w: validator %d abandons height %d, which validator %d holds", ErrUnsafeAbandonment, p.id, abandoned.Height, peer.id)
-		}
-	}
-	block.isAbandoned = true
-	if p.checker.committable[abandoned.Height].Block == abandoned.Hash {
-		delete(p.checker.committable, abandoned.Height)
-	}
-	if abandoned.Height <= p.getHeight() && p.getBlock(abandoned.Height).Header == block.Header {
-		p.result.Blocks = p.result.Blocks[:abandoned.Height-1]
 	}
 }
 

@@ -193,7 +193,7 @@ func (s *Scenario) drawFault(random *rand.Rand) Fault {
 			[]consensus.Kind{consensus.KindTimeoutVote, consensus.KindTimeoutQuorum, consensus.KindStatusReply},
 			[]consensus.Kind{consensus.KindProposal, consensus.KindBody},
 			[]consensus.Kind{consensus.KindSeedShares, consensus.KindSeed},
-			[]consensus.Kind{consensus.Kind(random.IntN(int(consensus.KindRecoveryReport)))},
+			[]consensus.Kind{consensus.Kind(random.IntN(int(consensus.KindCount)))},
 		)
 	}
 	return fault

@@ -91,11 +91,6 @@ var mutations = []sourceMutation{
 	{"empty_disk_replies", "restart.go", "if !s.isDiskEmpty && c.recorder.unrestored == nil {", "if c.recorder.unrestored == nil {"},
 	{"empty_disk_votes", "restart.go", "!c.restart.isDiskEmpty && ", ""},
 	{"empty_disk_own_stake", "restart.go", "tally.epoch.self != nil && !s.isDiskEmpty", "tally.epoch.self != nil"},
-	{"abandonment_needs_recovery", "recovery.go", "r.epoch.includesHonestStake(authorizedStake)", "authorizedStake > 0"},
-	{"abandonment_needs_quorum", "recovery.go", "!r.epoch.isQuorum(reportedStake)", "reportedStake == 0"},
-	{"abandonment_spares_held_block", "recovery.go", "slices.Contains(report.HeldBlocks, found.block)", "false"},
-	{"abandonment_spares_applied_block", "recovery.go", "report.Round > r.number", "false"},
-	{"abandonment_spares_own_block", "recovery.go", " && !slices.Contains(own.HeldBlocks, quorum.Block)", ""},
 	{"seed_release_height", "seed.go", "header.Height < c.parameters.GetSeedHeight(epoch)", "header.Height+1 < c.parameters.GetSeedHeight(epoch)"},
 }
 

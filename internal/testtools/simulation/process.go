@@ -29,8 +29,6 @@ type builtBlock struct {
 	builtAt, spreadTime                      time.Duration
 	builder                                  *process
 	isInvalid, isWithheld, omitsOverdueBatch bool
-	// isAbandoned is set by checkAbandonment.
-	isAbandoned bool
 }
 
 // getBatchKey returns the first batch of manifest, which stands for all. It is zero for an empty manifest.
@@ -228,8 +226,6 @@ func (p *process) handle(event consensus.Event) {
 			if p.catchUpHeight = max(p.catchUpHeight, a.Height); !p.isCatchingUp {
 				p.catchUp()
 			}
-		case consensus.ReportAbandonedBlock:
-			p.checkAbandonment(a)
 		case consensus.StoreEvidence:
 			p.checkEvidence(p, a.Evidence)
 		}

@@ -225,8 +225,6 @@ type Result struct {
 	Accused protocol.Bitmap
 	// EarlyPrepareCount counts the prepare votes that honest validators sent before they applied the parent.
 	EarlyPrepareCount int
-	// AbandonmentCount counts the blocks that validators abandoned after a Recover fault.
-	AbandonmentCount int
 	// ValidationCount counts the proposals that validators validated.
 	ValidationCount int
 	// DiskFaults counts the restarts by their disk fault.

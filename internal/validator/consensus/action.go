@@ -104,20 +104,12 @@ type StoreEvidence struct {
 	Evidence *Evidence
 }
 
-// ReportAbandonedBlock asks the driver to tell operators that their recovery has abandoned a block. An earlier ValidateBlock
-// or ApplyBlock for it stays pending, and another ApplyBlock for Height may follow.
-type ReportAbandonedBlock struct {
-	Height uint64
-	Hash   protocol.Hash
-}
-
-func (ReportAbandonedBlock) isAction() {}
-func (Send) isAction()                 {}
-func (Broadcast) isAction()            {}
-func (SaveRecord) isAction()           {}
-func (SaveSeed) isAction()             {}
-func (BuildBlock) isAction()           {}
-func (ValidateBlock) isAction()        {}
-func (ApplyBlock) isAction()           {}
-func (CatchUp) isAction()              {}
-func (StoreEvidence) isAction()        {}
+func (Send) isAction()          {}
+func (Broadcast) isAction()     {}
+func (SaveRecord) isAction()    {}
+func (SaveSeed) isAction()      {}
+func (BuildBlock) isAction()    {}
+func (ValidateBlock) isAction() {}
+func (ApplyBlock) isAction()    {}
+func (CatchUp) isAction()       {}
+func (StoreEvidence) isAction() {}

@@ -62,7 +62,6 @@ type Core struct {
 	overlap overlapState
 
 	restart    restartState
-	recovery   recoveryState
 	recorder   recorder
 	seed       seedState
 	timing     timing
@@ -102,7 +101,6 @@ func New(config Config, now Instant) (*Core, error) {
 		getVersion:      config.GetVersion,
 		random:          rand.New(rand.NewPCG(binary.BigEndian.Uint64(config.Nonce[:]), binary.BigEndian.Uint64(config.Nonce[8:]))),
 		restart:         newRestartState(config.Nonce, config.BeganEmpty && !saved.HasRecovered, config.AwaitsLaunch, config.ClaimTime),
-		recovery:        recoveryState{isAuthorized: saved.IsAuthorized, reports: make(map[protocol.ValidatorID]receivedReport)},
 		recorder:        recorder{unrestored: saved},
 		timing:          newTiming(config.Parameters.GetRoundInterval(&config.Head.Header)),
 		suspension:      suspension{nextReturnTimes: make(map[protocol.ValidatorID]time.Duration)},
@@ -206,8 +204,6 @@ func (c *Core) handleMessage(e MessageReceived) {
 		c.handleStatusRequest(e.From, m)
 	case *StatusReply:
 		c.handleStatusReply(e.From, m)
-	case *RecoveryReport:
-		c.handleRecoveryReport(e.From, m)
 	case *Evidence:
 		c.handleEvidence(e.From, m)
 	case *SeedShares:
@@ -221,7 +217,6 @@ func (c *Core) handleMessage(e MessageReceived) {
 func (c *Core) advance() {
 	c.deadline = Never
 	c.advanceRestart()
-	c.advanceRecovery()
 	c.advanceClock()
 	c.advanceSeed()
 	c.advanceSelection(c.current)

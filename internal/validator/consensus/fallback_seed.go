@@ -31,7 +31,7 @@ func (c *Core) reselectSeed(r *round) {
 	}
 	c.seed.updateAbandonment()
 	seedSignature := c.findSeed(r.epoch.number)
-	if r.getBindingLock() != nil {
+	if r.lock != nil {
 		if body := r.findBlock(r.lock.Block).body; body != nil {
 			seedSignature = &body.Header.SeedSignature
 		}

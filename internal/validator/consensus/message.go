@@ -32,7 +32,6 @@ const (
 	KindSeed
 	KindTickVote
 	KindTickQuorum
-	KindRecoveryReport
 	// KindCount is the number of kinds.
 	KindCount
 )
@@ -60,7 +59,6 @@ var messageKinds = [KindCount]struct {
 	KindSeed:            {"seed", func() Message { return new(Seed) }},
 	KindTickVote:        {"tick_vote", func() Message { return new(TickVote) }},
 	KindTickQuorum:      {"tick_quorum", func() Message { return new(TickQuorum) }},
-	KindRecoveryReport:  {"recovery_report", func() Message { return new(RecoveryReport) }},
 }
 
 func (k Kind) String() string {

@@ -100,7 +100,7 @@ func (c *Core) advanceOwnProposal(r *round) {
 	}
 	switch {
 	case own.seats.Count == 0:
-	case r.getBindingLock() != nil:
+	case r.lock != nil:
 		if block := r.ensureBlock(r.lock.Block); block.body != nil {
 			c.propose(r, block)
 		}
@@ -128,7 +128,7 @@ func (c *Core) handleBlockBuilt(body *protocol.Block) {
 	if r == nil || r.parentHash != body.Header.Parent || r.period.Period != body.Header.Period {
 		return
 	}
-	if own := &r.period.proposer; own.isBuilding && own.candidate == nil && r.getBindingLock() == nil && c.isUndecided(r) {
+	if own := &r.period.proposer; own.isBuilding && own.candidate == nil && r.lock == nil && c.isUndecided(r) {
 		block := r.ensureBlock(body.Header.Hash(c.network))
 		block.body, block.validity = body, validityValid
 		c.propose(r, block)
@@ -343,7 +343,7 @@ func (c *Core) handleBlockValidated(e BlockValidated) {
 // isJustified reports whether block may be proposed in the period of r, given the quorums seen so far.
 func (r *round) isJustified(block *blockState) bool {
 	p := r.period
-	return p.Period == 0 || p.justification != nil && max(block.prepared.GetRank(), r.abandonedRank) >= p.justification.GetReportedRank()
+	return p.Period == 0 || p.justification != nil && block.prepared.GetRank() >= p.justification.GetReportedRank()
 }
 
 // isBlockRejected reports whether this validator must not vote for block. Only invalidity excludes a

@@ -99,9 +99,6 @@ func (c *Core) acceptCommitQuorum(from protocol.ValidatorID, m *CommitQuorum) {
 
 func (c *Core) adoptDecision(from protocol.ValidatorID, m *CommitQuorum) {
 	r := c.current
-	if m.Period < r.abandonedRank {
-		return
-	}
 	r.decision = m
 	r.ensureBlock(m.Block).addHolder(from)
 	c.counters.Rounds++

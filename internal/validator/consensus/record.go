@@ -19,8 +19,6 @@ type record struct {
 	Prepare, Commit, Timeout ownVote
 	// Retained ends with the block of an early prepare vote, if there is one. The fence stands in for that vote.
 	Retained []retainedBlock
-	// IsAuthorized is recoveryState.isAuthorized. It is encoded only if true, so other records have the format of release 0.5.
-	IsAuthorized bool
 }
 
 type retainedBlock struct {
@@ -45,9 +43,6 @@ func (r *record) Code(c *codec.Coder) {
 		retained.block.Code(c)
 		retained.committee.Code(c)
 	})
-	if r.IsAuthorized || c.IsDecoding() && c.Remaining() > 0 {
-		c.Bool(&r.IsAuthorized)
-	}
 }
 
 func (r *record) isEarlyBlock(index int) bool {
@@ -88,7 +83,7 @@ func AuthorizeRecovery(data []byte) (replacement []byte, retained []protocol.Man
 	if err != nil {
 		return nil, nil, err
 	}
-	saved.HasRecovered, saved.IsAuthorized = true, true
+	saved.HasRecovered = true
 	action := saved.buildSaveAction()
 	return action.Record, action.Retained, nil
 }
@@ -128,7 +123,6 @@ func (c *Core) saveRecord() {
 		Commit:        p.commit,
 		Timeout:       p.timeout,
 		Retained:      r.listRecordedBlocks(),
-		IsAuthorized:  c.recovery.isAuthorized,
 	}
 	if early := c.overlap.earlyBlock; early != nil {
 		saved.Retained = append(saved.Retained, *early)

@@ -117,10 +117,6 @@ func (c *Core) handleStatusReply(from protocol.ValidatorID, m *StatusReply) {
 	if m.Commit != nil {
 		c.acceptCommitQuorum(from, m.Commit)
 	}
-	if c.current.abandonedRank > 0 && m.Round > c.current.number && c.isUndecided(c.current) {
-		// The peer may have shown the abandoned block to clients, so catch-up still accepts it.
-		c.reportUnprovenHeight(from, m.Round-1)
-	}
 	if m.Lock != nil {
 		c.acceptLock(c.current, from, m.Lock)
 	}

@@ -28,8 +28,6 @@ type round struct {
 	lock       *PrepareQuorum
 	decision   *CommitQuorum
 	isApplying bool
-	// abandonedRank is the highest rank of a lock or a decision whose block an operators' recovery has abandoned, or 0.
-	abandonedRank uint32
 }
 
 // period is the state of one attempt inside a round.

@@ -102,9 +102,6 @@ func (c *Core) GetStatus() Status {
 	}
 	status.Phase, status.Reason = c.describePhase(status.Beacon)
 	status.ClockConflict = c.clock.describeConflict(c.current.epoch, status.Period > 0 || c.current.period.hasExpired)
-	if c.recovery.reason != "" {
-		status.Reason += "; " + c.recovery.reason
-	}
 	if status.IsDiskEmpty {
 		status.Reason += "; the data directory began empty, so this validator neither votes nor answers status requests until the others certify a block, or two in short rounds"
 	}

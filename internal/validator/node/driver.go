@@ -132,8 +132,6 @@ func (n *node) performAction(ctx context.Context, action consensus.Action) {
 		} else {
 			n.syncer.AddHint(action.Height, action.Peer)
 		}
-	case consensus.ReportAbandonedBlock:
-		n.logger.Warn("recovery abandons a block that no reachable validator holds", "height", action.Height, "hash", action.Hash)
 	case consensus.SaveRecord:
 		round := n.coreHeight + 1
 		n.tasks.Go(func() error { return n.saveVoteRecord(ctx, round, action) })
