@@ -6,9 +6,9 @@ A known issue of 0.5.0, first found by a model tester.
 
 **Cause.** The kernel's flag outranked all peers.
 
-**Fix.** The validator copies the time of the third of stake that kept running, whatever its kernel reports: ../decisions/agreed-clock.md. A network without any synchronized host now also resumes.
+**Fix.** The validator copies the time of the third of stake that kept running, whatever its kernel reports: ../decisions/agreed-clock.md.
 
 **What no rule can fix.** If under a third kept running, the ledger waits until the clock is corrected, and each side's diagnosis names the other.
+It also still waits if under a tenth of stake is synchronized: see timing-unsynchronized-start-moves-ledger-time.md.
 
-**Tests.** `TestNeededValidatorMayStartWithAWrongTimeServerAfterALongHalt`, `TestLedgerWaitsUntilDisagreeingClocksAreCorrected`, `TestDiagnosisNamesTheClocksThatDisagreeAfterARestart`,
-`TestNetworkWithoutSynchronizedClocksSurvivesRestartsAndExplainsItsWait`.
+**Tests.** `TestNeededValidatorMayStartWithAWrongTimeServerAfterALongHalt`, `TestLedgerWaitsUntilDisagreeingClocksAreCorrected`, `TestDiagnosisNamesTheClocksThatDisagreeAfterARestart`.

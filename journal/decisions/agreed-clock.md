@@ -11,7 +11,7 @@ All validators, or over two thirds, have just started, so each has only wall clo
 
 | Clocks | History A | History B | Test that demanded one side |
 | --- | --- | --- | --- |
-| 70 to 90% are an hour or more after the head, and the rest is at it | The majority is fast | That time has passed, and the rest is slow | A: `TestRestartWithClocksAhead…`, `TestDeclaredClocksOfAQuorum…`. B: `TestTenthOfStakeCannot…` |
+| 70 to 90% are an hour or more after the head, and the rest is at it | The majority is fast | That time has passed, and the rest is slow | A: `TestRestartWithClocksAhead…`, `TestDeclaredClocksOfAQuorum…` |
 | 60% are 10 minutes after a needed 20% | The 60% are fast | The 20% are slow | A: `TestClocksOfUnderTwoThirds…` with a restart. B: `…AfterAHaltWithoutValidators` |
 | A third is far behind a validator's set clock | That third is slow or faulty | The validator is fast | B: `TestOldBlockIsPreparedOnlyIfAThird…`, `TestValidatorWhoseClockIsAhead…` |
 | A tenth has the time of an unsynchronized host, and the rest reports none | Both are right | Both are wrong | A: a case of `TestUnconfirmedClockTakes…` |
@@ -25,13 +25,14 @@ The ledger therefore waits in an early period, and resumes with a full block and
 
 | Choice | Alternative, and why not |
 | --- | --- |
-| A quorum of wall clocks starts the ledger, also with no time service | 0.5 waited without limit if under a tenth was synchronized |
-| A tenth that disagrees delays it by 1 or 5 minutes | Without a limit, a faulty tenth would stop payments |
-| An unsynchronized host waits longer | The review's prototype started at once if all agreed. Hosts that boot with one wrong clock would move ledger time before their time service corrects it |
+| A tenth of the agreeing stake must be synchronized, as in 0.5 | The first version started without any, after a minute. Hosts that all boot an hour ahead then moved ledger time for good, and they have the inputs of hosts that are right |
+| A synchronized tenth that disagrees delays the start by 5 minutes | Without a limit, a faulty tenth would stop payments. The first version took 1 minute, which broke the promise for jumps that are corrected within 5 |
+| Over a tenth of any stake delays it by 1 minute | 0.5 ignored unsynchronized clocks, so 80% on a wrong time server moved ledger time at once. Exactly a tenth delays nothing, which `TestTenthOfStakeCannot…` requires |
+| A clock before the head supports only a time near the head | As a supporter of any later time, 35% that were slow let 35% that were ahead move ledger time |
 | A clock counts as slow only if it is 60 s before the head | The prototype took 5 s. But votes permit a head 60 s ahead, and then every correct clock would agree with any later one |
 | A set clock yields to a quorum that answers probes | The prototype never moved a clock that follows its wall clock. One that drifts by 2 minutes then stops payments once it is needed. A quorum can move ledger time anyway |
 | A copy within 6 s of the wall clock is replaced by it | The first version copied exactly. Faulty stake within the copied third could then set each validator 5 s behind the one before |
-| The time of a 0.4 or 0.5 validator counts as a wall clock | As a set time, a third of those could move an upgraded validator |
+| At a start, the time of a 0.4 or 0.5 validator counts as a wall clock | As a set time, a third of those could move an upgraded validator |
 | The wall clock travels in the optional word of a status reply, with the top bit set | Both releases discard a longer reply, and 0.4 would trust a positive word. It clamps a negative one to 0 |
 
 ## Cost
@@ -42,17 +43,17 @@ Nothing changes while a third of stake keeps running. Otherwise, in the simulato
 | --- | --- | --- |
 | A halt under 55 s, or a longer one with 90% of stake back on synchronized hosts | No wait | No wait |
 | A long halt, and a tenth stays down | No wait; 5 s with `trust_clock` | 5 s |
-| A long halt, and no host is synchronized | No block | 60 s |
-| A long halt, and a tenth is slow, but not before the head | Under 10 s, and backdated with `trust_clock` | 60.2 s |
+| Under a tenth is synchronized | No block | No block |
+| A long halt, and a synchronized or faulty tenth disagrees, but is not before the head | No wait; 5 minutes of backdated blocks with `trust_clock` | 5 minutes |
 | 70 to 80% is ahead for 30 s | Under 10 s | 30 to 32 s |
 | No quorum of clocks agrees | Blocks by one side | Until a clock is corrected |
 
 **What remains.** Over two thirds of stake whose clocks stay ahead through the wait move ledger time. If over a third of running clocks drift apart by over a minute, so that no quorum agrees, blocks are empty
-until they are corrected; the diagnosis names them. Validators of 0.4 and 0.5 keep their own rules.
+until they are corrected; the diagnosis names them. Validators of 0.4 and 0.5 keep their own rules: an unsynchronized one of 0.5 can adopt the wall clock of synchronized peers, and then counts as agreeing.
 
 ## Beside releases 0.4 and 0.5
 
-Five equal validators ran as real processes, once with each release. Every payment settled, in a block with the true time.
+Five equal validators ran as real processes, once with each release, under the first version of these rules. Every payment settled, in a block with the true time.
 
 | Case | Wait beside 0.4 | Beside 0.5 |
 | --- | --- | --- |

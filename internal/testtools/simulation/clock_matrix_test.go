@@ -9,6 +9,9 @@ import (
 	"github.com/dovetail-clearing/dovetail/protocol"
 )
 
+// disputeDuration is the time for which a synchronized tenth of stake can delay a restart of most validators after a long halt.
+const disputeDuration = 5 * time.Minute
+
 // newRestartScenario has 10 equal validators, of which the first restartedCount are down from steadyTime for haltDuration.
 func newRestartScenario(restartedCount int, haltDuration time.Duration) Scenario {
 	scenario := NewScenario(1, 10, WANLinks)
@@ -68,6 +71,38 @@ func TestFalseClockReportsNeitherMoveLedgerTimeNorStopPayments(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The wrong clocks are corrected just within the 5 minutes that are promised.
+func TestClocksThatStartAheadForMinutesKeepLedgerTime(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		restartedCount, aheadCount, slowCount int
+		hasWrongTimeServer                    bool
+		errorDuration                         time.Duration
+	}{
+		"all unsynchronized": {10, 10, 0, false, 20 * time.Minute},
+		"running minority":   {8, 8, 0, true, 280 * time.Second},
+		"slow third":         {10, 4, 4, true, 20 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario := newRestartScenario(test.restartedCount, 2*time.Second)
+			skew := Fault{Kind: SkewClock, At: steadyTime + time.Second, Duration: time.Hour, HasWrongTimeServer: test.hasWrongTimeServer}
+			ids, ahead, slow := scenario.ListValidators(), skew, skew
+			ahead.Targets, ahead.Offset, slow.Targets, slow.Offset = ids[:test.aheadCount], time.Hour, ids[test.aheadCount:][:test.slowCount], -10*time.Minute
+			scenario.Faults, scenario.HealAt, scenario.MaxHealthyGap = append(scenario.Faults, ahead, slow), steadyTime+test.errorDuration, maxResumeTime
+			expectTrueTime(t, runScenario(t, scenario).Blocks)
+		})
+	}
+}
+
+// All restart on time servers that are 10 minutes slow for 20 s.
+func TestLedgerTimeFollowsTheCorrectionOfClocksBeforeTheHead(t *testing.T) {
+	t.Parallel()
+	scenario := newRestartScenario(10, 2*time.Second)
+	scenario.HealAt, scenario.HealthyRounds = steadyTime+20*time.Second, 30
+	scenario.Faults = append(scenario.Faults, Fault{Kind: SkewClock, At: steadyTime + time.Second, Duration: time.Hour, Targets: scenario.ListValidators(), Offset: -10 * time.Minute, HasWrongTimeServer: true})
+	expectTrueTime(t, listBlocksAfter(runScenario(t, scenario), scenario.HealAt+15*time.Second))
 }
 
 // The wall clock of validator 0 drifts by 2 minutes, in steps that it follows. Then the quorum needs it.

@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// disputeDuration is the time for which a tenth of stake can delay a restart of all validators after a long halt.
-const disputeDuration = time.Minute
-
 // All validators restart after a halt of an hour, and the clock of one in 10 is still at the start of the halt.
 func TestTenthOfStakeCannotHoldLedgerTimeBack(t *testing.T) {
 	t.Parallel()
@@ -21,7 +18,7 @@ func TestTenthOfStakeCannotHoldLedgerTimeBack(t *testing.T) {
 	}
 	blocks := listBlocksAfter(runScenario(t, scenario), restartTime)
 	expectTrueTime(t, blocks)
-	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-restartTime, disputeDuration+maxResumeTime)
+	expectAtMost(t, "time to the first block", blocks[0].BuiltAt-restartTime, maxResumeTime)
 	requireBatches(t, blocks)
 }
 

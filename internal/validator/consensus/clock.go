@@ -105,6 +105,9 @@ func (c *clock) writeReport(reply *StatusReply) {
 
 func (c *clock) setHeadTimestamp(timestamp protocol.Time) {
 	c.ledgerOrigin, c.prober.hasPeerRestarted = computeOrigin(timestamp, c.monotonic), false
+	if c.peerOrigin != 0 {
+		c.prober.compareAt = c.monotonic // Its reports may have expired.
+	}
 }
 
 // isTooLate reports whether a new block's timestamp would move ledger time ahead. Peers' clocks count up to maxPeerLead, so that

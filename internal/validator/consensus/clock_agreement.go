@@ -13,7 +13,7 @@ import (
 const (
 	// startCheckDuration is the time in which a peer that starts late can still dispute a synchronized wall clock.
 	startCheckDuration = 5 * time.Second
-	// disputeDuration is the time that a time service gets to correct a wall clock that two signs put in doubt.
+	// disputeDuration is the time that a time service gets to correct wall clocks that only unsynchronized ones dispute.
 	disputeDuration = time.Minute
 )
 
@@ -22,8 +22,10 @@ type peerClock struct {
 	// origin is the time by which the peer votes, or 0 until it has one.
 	origin, wallOrigin protocol.Time
 	// isSet is false for releases 0.4 and 0.5, which vote by a wall clock that no peer has agreed with.
-	isSet  bool
-	expiry time.Duration
+	isSet bool
+	// isConfirmed means that the peer has a set time, or counts its wall clock as synchronized.
+	isConfirmed bool
+	expiry      time.Duration
 }
 
 // addPeerReport takes the clocks in the status reply m of peer.
@@ -33,7 +35,7 @@ func (c *clock) addPeerReport(peer protocol.ValidatorID, m *StatusReply) {
 		delete(c.peers, peer)
 		return
 	}
-	report := peerClock{wallOrigin: computeOrigin(wallTime, c.monotonic), isSet: m.IsTimeSet && m.Time != 0, expiry: c.monotonic + clockHoldDuration}
+	report := peerClock{wallOrigin: computeOrigin(wallTime, c.monotonic), isSet: m.IsTimeSet && m.Time != 0, isConfirmed: m.Time != 0, expiry: c.monotonic + clockHoldDuration}
 	if report.isSet || m.WallTime == 0 {
 		report.origin = computeOrigin(m.Time, c.monotonic)
 	}
@@ -111,16 +113,19 @@ func (c *clock) matchesWallClock(id protocol.ValidatorID, origin, tolerance prot
 	return origin-tolerance <= c.wallOrigin && c.wallOrigin <= origin+delay+tolerance
 }
 
-// isWallClockShared reports whether the set clocks of a third of stake are at the local wall clock.
+// isWallClockShared reports whether the set clocks of a third of stake are at the local wall clock. For a jump of a set
+// clock, the times of releases 0.4 and 0.5 count too: they follow no jump alone either.
 func (c *clock) isWallClockShared(epoch *epochState) bool {
 	return epoch.includesHonestStake(c.sumPeerStake(epoch, func(id protocol.ValidatorID, peer peerClock) bool {
-		return peer.isSet && c.matchesWallClock(id, peer.origin, maxClockStep)
+		return (peer.isSet || c.isSet && peer.origin != 0) && c.matchesWallClock(id, peer.origin, maxClockStep)
 	}))
 }
 
-// isWallClockLasting reports whether the wall clock is synchronized, has not jumped for clockHoldDuration, and is that of a quorum.
+// isWallClockLasting reports whether the wall clock is synchronized, is that of a quorum, and has not jumped for clockHoldDuration.
+// A jump forward toward the head's timestamp needs no hold, because ledger time is there already.
 func (c *clock) isWallClockLasting(epoch *epochState) bool {
-	return c.isSynchronized && c.monotonic >= c.wallStableAt+clockHoldDuration &&
+	approachesHead := c.wallOrigin > c.origin && computeDistance(c.wallOrigin, c.ledgerOrigin) < c.ledgerOrigin-c.origin
+	return c.isSynchronized && (approachesHead || c.monotonic >= c.wallStableAt+clockHoldDuration) &&
 		epoch.isQuorum(epoch.getOwnStake()+c.sumPeerStake(epoch, func(id protocol.ValidatorID, peer peerClock) bool {
 			return c.matchesWallClock(id, peer.wallOrigin, MaxClockSkew)
 		}))
@@ -135,29 +140,54 @@ func (c *clock) isOutvoted(epoch *epochState) bool {
 	}))
 }
 
-// isDisputedBy reports whether peer contradicts the local time. A clock that is not set, and precedes the head by more than any
-// vote permits, is known to be slow, and contradicts no later one.
-func (c *clock) isDisputedBy(peer peerClock) bool {
-	origin := cmp.Or(peer.origin, peer.wallOrigin)
-	isBeforeHead := !peer.isSet && origin < min(c.ledgerOrigin-maxTimestampLag, c.origin)
-	return computeDistance(origin, c.origin) > maxPeerLead && !isBeforeHead
+// clockTally divides the stake by its reports, as seen from the local wall clock.
+type clockTally struct {
+	// confirmedAgreeing and confirmedDisputing are the parts of agreeing and disputing with peerClock.isConfirmed.
+	agreeing, confirmedAgreeing, disputing, confirmedDisputing uint64
 }
 
-// computeStartTime returns the monotonic time from which a clock that is not set may take the wall clock. That is Never unless a quorum agrees with it.
-func (c *clock) computeStartTime(epoch *epochState) time.Duration {
-	agreeingStake := epoch.getOwnStake() + c.sumPeerStake(epoch, func(_ protocol.ValidatorID, peer peerClock) bool { return !c.isDisputedBy(peer) })
-	if c.restartedAt == Never || !epoch.isQuorum(agreeingStake) {
-		return Never
+func (c *clock) isFarFromHead() bool {
+	return computeDistance(c.wallOrigin, c.ledgerOrigin) > maxPeerLead
+}
+
+// tallyClocks counts the local stake as agreeing. A clock that is not set, and precedes the head by more than any vote permits, is
+// slow and disputes no later one. It supports only a time near the head's.
+func (c *clock) tallyClocks(epoch *epochState) clockTally {
+	tally := clockTally{agreeing: epoch.getOwnStake()}
+	for id, peer := range c.peers {
+		origin, stake, confirmedStake := cmp.Or(peer.origin, peer.wallOrigin), epoch.getStake(id), uint64(0)
+		if peer.isConfirmed {
+			confirmedStake = stake
+		}
+		switch {
+		case epoch.isSelf(id):
+		case computeDistance(origin, c.wallOrigin) <= maxPeerLead:
+			tally.agreeing, tally.confirmedAgreeing = tally.agreeing+stake, tally.confirmedAgreeing+confirmedStake
+		case peer.isSet || origin >= min(c.ledgerOrigin-maxTimestampLag, c.wallOrigin):
+			tally.disputing, tally.confirmedDisputing = tally.disputing+stake, tally.confirmedDisputing+confirmedStake
+		case !c.isFarFromHead():
+			tally.agreeing += stake
+		}
 	}
-	isFarFromHead := computeDistance(c.wallOrigin, c.ledgerOrigin) > maxPeerLead
-	isDisputed := epoch.includesTenthOfStake(c.sumPeerStake(epoch, func(_ protocol.ValidatorID, peer peerClock) bool { return c.isDisputedBy(peer) }))
-	start := max(c.restartedAt, c.wallStableAt)
+	return tally
+}
+
+// computeStartTime returns the monotonic time from which a clock that is not set may take the wall clock. That is Never unless a quorum
+// agrees with it, and it or a tenth of stake in that quorum is synchronized.
+func (c *clock) computeStartTime(epoch *epochState) time.Duration {
+	tally, start := c.tallyClocks(epoch), max(c.restartedAt, c.wallStableAt)
 	switch {
-	case isFarFromHead && isDisputed && !c.isSynchronized:
+	case c.restartedAt == Never || !epoch.isQuorum(tally.agreeing):
+		return Never
+	case !c.isSynchronized && !epoch.includesTenthOfStake(tally.confirmedAgreeing):
+		return Never
+	case !c.isFarFromHead():
+		return start
+	case epoch.includesTenthOfStake(tally.confirmedDisputing):
 		return start + clockHoldDuration
-	case isFarFromHead && isDisputed, (isFarFromHead || isDisputed) && !c.isSynchronized:
+	case 10*tally.disputing > epoch.GetTotalStake():
 		return start + disputeDuration
-	case isFarFromHead && epoch.includesTenthOfStake(epoch.GetTotalStake()-agreeingStake):
+	case epoch.includesTenthOfStake(epoch.GetTotalStake() - tally.agreeing):
 		return start + startCheckDuration
 	}
 	return start

@@ -31,15 +31,13 @@ func (c *clock) describeConflict(epoch *epochState, isRoundLate bool) string {
 
 func (c *clock) describeWait(epoch *epochState) string {
 	const effect = "This validator neither proposes nor votes for a new block "
-	startTime := c.computeStartTime(epoch)
-	if startTime == Never {
-		return effect + "until the clocks of more than two thirds of stake agree with this host's."
+	switch startTime := c.computeStartTime(epoch); {
+	case startTime != Never:
+		return fmt.Sprintf("%sfor up to %v more, in case this host's clock is wrong.", effect, max(startTime-c.monotonic, time.Second).Round(time.Second))
+	case epoch.isQuorum(c.tallyClocks(epoch).agreeing):
+		return effect + "until its clock, or a tenth of stake, is synchronized. Run a time service, or check the clock and set trust_clock in the configuration."
 	}
-	wait := fmt.Sprintf("%sfor up to %v more, in case this host's clock is wrong.", effect, max(startTime-c.monotonic, time.Second).Round(time.Second))
-	if !c.isSynchronized {
-		wait += " To shorten that, synchronize the clock, or check it and set trust_clock in the configuration."
-	}
-	return wait
+	return effect + "until the clocks of more than two thirds of stake agree with this host's."
 }
 
 // describeDisputes names the validators with the most stake whose times differ from the local one, or returns "".

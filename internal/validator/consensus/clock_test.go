@@ -154,9 +154,13 @@ func TestUnsetClockDatesNoBlockAndIsNotReported(t *testing.T) {
 		f.applyBlock()
 		f.wait(time.Second)
 	}
+	f.hasNoSeats = true
+	f.applyBlock()
 	f.selectProposal(f.buildProposal(f.readClocks().Wall), 0)
 	f.receive(1, &consensus.StatusRequest{IsReaction: true})
-	f.replyFrom(1, 9, consensus.StatusReply{})
+	for peer := 1; peer < 9; peer++ {
+		f.receive(peer, &consensus.StatusReply{WallTime: f.readClocks().Wall})
+	}
 	f.wait(10 * time.Second)
 	expectSent[*consensus.PrepareVote](f, false, "with an unset clock")
 	expectSent[*consensus.TimeoutVote](f, false, "with an unset clock")
@@ -167,8 +171,8 @@ func TestUnsetClockDatesNoBlockAndIsNotReported(t *testing.T) {
 		t.Errorf("the reply is %+v, expected only WallTime", reply)
 	}
 	f.expectConflict("trust_clock")
-	f.isUnsynchronized, f.hasNoSeats = false, true
-	f.wait(2 * time.Second)
+	f.isUnsynchronized = false
+	f.wait(500 * time.Millisecond)
 	expectSent[*consensus.PrepareVote](f, true, "after the synchronization")
 }
 
@@ -208,6 +212,30 @@ func TestFaultyStakeInTheCopiedThirdDoesNotShiftACorrectClock(t *testing.T) {
 	}
 }
 
+// The host was suspended, so its monotonic clock has lost time. Its peers run an earlier release, and are no quorum without it.
+func TestSetClockFollowsAJumpToTheTimeOfAThirdOfEarlierReleases(t *testing.T) {
+	const jump protocol.Time = 75_000
+	for peerCount, expected := range map[int]protocol.Time{2: initialWall, 3: initialWall + jump} {
+		f := newVotingFixture(t, 9)
+		f.wallOffset = jump
+		f.replyFrom(1, 1+peerCount, consensus.StatusReply{})
+		if origin := f.core.GetStatus().ClockOrigin; origin != expected {
+			t.Errorf("ClockOrigin is %d with %d peers, expected %d", origin, peerCount, expected)
+		}
+	}
+}
+
+func TestLeadOfPeersExpires(t *testing.T) {
+	f := newVotingFixture(t, 9)
+	for peer := 1; peer <= 3; peer++ {
+		f.receive(peer, f.buildSetReply(30_000))
+	}
+	f.now += 6 * time.Minute
+	f.applyBlock()
+	f.selectProposal(f.buildProposal(f.readClocks().Wall+30_000), 0)
+	expectSent[*consensus.PrepareVote](f, false, "6 minutes after those peers' reports")
+}
+
 // Releases 0.4 and 0.5 report a wall clock as their time, although no peer has agreed with it.
 func TestTimeOfEarlierReleasesIsCopiedOnlyFromAQuorum(t *testing.T) {
 	for peerCount, isSet := range map[int]bool{3: false, 6: false, 7: true} {
@@ -243,20 +271,25 @@ func TestWaitForTheWallClockGrowsWithItsDoubts(t *testing.T) {
 		// The first agreeingCount peers have the local time, and the next otherCount are otherLead ahead. The rest report none.
 		agreeingCount, otherCount int
 		otherLead                 protocol.Time
+		areOthersSynchronized     bool
 		wait                      time.Duration
 	}{
-		"short halt":                          {0, true, 6, 0, 0, 0},
-		"short halt, dispute":                 {0, false, 6, 2, hour, 0},
-		"short halt, dispute, unsynchronized": {0, true, 6, 2, hour, time.Minute},
-		"long halt":                           {haltMillis, false, 8, 0, 0, 0},
-		"long halt, silent ninth":             {haltMillis, false, 7, 0, 0, 5 * time.Second},
-		"long halt, unsynchronized":           {haltMillis, true, 8, 0, 0, time.Minute},
-		"long halt, dispute":                  {haltMillis, false, 7, 1, -hour, time.Minute},
-		"long halt, dispute, unsynchronized":  {haltMillis, true, 7, 1, -hour, 5 * time.Minute},
-		"long halt, clocks before the head":   {haltMillis, false, 3, 5, -haltMillis - hour, 0},
-		"long halt, clocks near the head":     {haltMillis, false, 3, 5, -haltMillis - 50_000, consensus.Never},
-		"two thirds against an earlier rest":  {haltMillis, false, 5, 3, -hour, consensus.Never},
-		"two thirds against a later rest":     {0, false, 5, 3, hour, consensus.Never},
+		"short halt":                               {0, false, 6, 0, 0, false, 0},
+		"short halt, dispute":                      {0, false, 6, 2, hour, true, 0},
+		"short halt, nothing synchronized":         {0, true, 8, 0, 0, false, consensus.Never},
+		"short halt, a synchronized ninth":         {0, true, 7, 1, 0, true, 0},
+		"short halt, clocks before the head":       {0, false, 3, 5, -hour, true, 0},
+		"long halt":                                {haltMillis, false, 8, 0, 0, false, 0},
+		"long halt, silent ninth":                  {haltMillis, false, 7, 0, 0, false, 5 * time.Second},
+		"long halt, nothing synchronized":          {haltMillis, true, 8, 0, 0, false, consensus.Never},
+		"long halt, only the dispute synchronized": {haltMillis, true, 7, 1, -hour, true, consensus.Never},
+		"long halt, unsynchronized dispute":        {haltMillis, false, 7, 1, -hour, false, time.Minute},
+		"long halt, synchronized dispute":          {haltMillis, false, 7, 1, -hour, true, 5 * time.Minute},
+		"long halt, a clock before the head":       {haltMillis, false, 7, 1, -haltMillis - hour, true, 5 * time.Second},
+		"long halt, a clock near the head":         {haltMillis, false, 7, 1, -haltMillis - 50_000, true, 5 * time.Minute},
+		"long halt, needed clocks before the head": {haltMillis, false, 3, 5, -haltMillis - hour, true, consensus.Never},
+		"two thirds against an earlier rest":       {haltMillis, false, 5, 3, -hour, false, consensus.Never},
+		"two thirds against a later rest":          {0, false, 5, 3, hour, false, consensus.Never},
 	} {
 		f := newFixture(t, 9)
 		f.isUnsynchronized, f.config.Head.Header.Timestamp = test.isUnsynchronized, initialWall-1-test.halt
@@ -267,7 +300,9 @@ func TestWaitForTheWallClockGrowsWithItsDoubts(t *testing.T) {
 				if peer <= test.agreeingCount {
 					reply.WallTime = f.readClocks().Wall
 				} else if peer <= test.agreeingCount+test.otherCount {
-					reply.WallTime = f.readClocks().Wall + test.otherLead
+					if reply.WallTime = f.readClocks().Wall + test.otherLead; test.areOthersSynchronized {
+						reply.Time = reply.WallTime
+					}
 				}
 				f.receive(peer, reply)
 			}

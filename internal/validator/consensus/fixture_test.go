@@ -39,6 +39,7 @@ type fixture struct {
 	proofCount int
 	// isUnsynchronized leaves the wall clock unconfirmed.
 	isUnsynchronized bool
+	wallOffset       protocol.Time
 	// hasNoSeats hides every seat of validator 0.
 	hasNoSeats bool
 	// peerSeed is the seed signature that peers use, if it is not the head's.
@@ -107,7 +108,7 @@ func newVotingFixtureWithKeys(t testing.TB, keys []consensus.Cryptography) *fixt
 }
 
 func (f *fixture) readClocks() consensus.Instant {
-	return consensus.Instant{Monotonic: f.now, Wall: initialWall + protocol.Time(f.now.Milliseconds()), IsSynchronized: !f.isUnsynchronized}
+	return consensus.Instant{Monotonic: f.now, Wall: initialWall + f.wallOffset + protocol.Time(f.now.Milliseconds()), IsSynchronized: !f.isUnsynchronized}
 }
 
 func (f *fixture) start() {

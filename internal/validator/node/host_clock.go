@@ -42,7 +42,7 @@ func (c *hostClock) readClocks() consensus.Instant {
 func (n *node) logUnsynchronizedClock(logTime *time.Time) {
 	if !n.options.IsClockSynchronized() && time.Since(*logTime) >= resourceLogInterval {
 		*logTime = time.Now()
-		n.logger.Warn("the kernel reports no clock synchronization, so a restart of most validators can delay the ledger by minutes; " +
+		n.logger.Warn("the kernel reports no clock synchronization, so this validator needs its peers' time after a start; " +
 			"run a time service, or set trust_clock if the clock is synchronized otherwise")
 	}
 }

@@ -3,6 +3,7 @@ package node_test
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,6 +76,9 @@ func TestDiagnosisNamesTheClocksThatDisagreeAfterARestart(t *testing.T) {
 		if !hasCause(t, c, 0, cause+": validator 3 by -600 s.") || !hasCause(t, c, 3, "validator 0 by +600 s") {
 			t.Error("the two sides do not name each other's clocks")
 		}
+		if hasCause(t, c, 0, "validator 1 by") || hasCause(t, c, 1, "validator 0 by") {
+			t.Error("a correct clock names another correct one")
+		}
 		c.Restart(3, nil)
 		time.Sleep(30 * time.Second)
 		if hasCause(t, c, 3, cause) {
@@ -98,12 +102,11 @@ func TestLedgerTimeAdvancesWithASlowClockAfterALongHalt(t *testing.T) {
 	}
 }
 
-func TestNetworkWithoutSynchronizedClocksSurvivesRestartsAndExplainsItsWait(t *testing.T) {
+func TestNetworkWithoutSynchronizedClocksSurvivesRollingRestartsAndExplainsAFullOne(t *testing.T) {
 	t.Parallel()
 	nodetest.Run(t, 4, nil, func(t *testing.T, c *nodetest.Cluster) {
-		configure := func(_ protocol.ValidatorID, options *node.Options) {
-			options.IsClockSynchronized = func() bool { return false }
-		}
+		var isSynchronized atomic.Bool
+		configure := func(_ protocol.ValidatorID, options *node.Options) { options.IsClockSynchronized = isSynchronized.Load }
 		load := nodetest.Load{Duration: 4 * time.Second, Interval: time.Second, Validators: c.ListValidators()}
 		for _, id := range c.ListValidators() {
 			c.Restart(id, configure)
@@ -114,15 +117,15 @@ func TestNetworkWithoutSynchronizedClocksSurvivesRestartsAndExplainsItsWait(t *t
 			c.Kill(id)
 		}
 		c.Isolate()
-		time.Sleep(time.Minute)
 		for _, id := range c.ListValidators() {
 			c.Restart(id, configure)
 		}
 		time.Sleep(10 * time.Second)
 		if !hasCause(t, c, 0, "trust_clock") {
-			t.Error("the diagnosis does not name the unsynchronized clock")
+			t.Error("the diagnosis does not name the unconfirmed clock")
 		}
-		time.Sleep(time.Minute)
+		isSynchronized.Store(true)
+		time.Sleep(10 * time.Second)
 		nodetest.RequireSettled(t, c.StartLoad(load)())
 	})
 }
