@@ -11,3 +11,5 @@ Script: `timing-unsynchronized-start-moves-ledger-time`, by a model tester. A re
 **Cost.** A network without a synchronized tenth waits after a full restart, as under 0.5. After a long halt of over two thirds, a faulty tenth can delay payments by 5 minutes. Both have the inputs of the cases above.
 
 **Tests.** `TestClocksThatStartAheadForMinutesKeepLedgerTime`, `TestWaitForTheWallClockGrowsWithItsDoubts`.
+
+**Failed attempt.** A hold of 5 minutes also before block 1 let faulty stake delay a launch beyond the limits of three tests. There it is 1 minute.

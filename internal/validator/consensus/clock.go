@@ -48,6 +48,8 @@ type clock struct {
 	wallStableAt time.Duration
 	// ledgerOrigin extrapolates the head's timestamp.
 	ledgerOrigin protocol.Time
+	// hasLedgerTime is false before block 1, when every clock is far from the head.
+	hasLedgerTime bool
 	// samples are the origins of certified blocks' timestamps at the arrival of their proposals. They do not involve the
 	// wall clock, so a jump of that clock shows at once.
 	samples percentile.Window[protocol.Time]
@@ -103,8 +105,8 @@ func (c *clock) writeReport(reply *StatusReply) {
 	}
 }
 
-func (c *clock) setHeadTimestamp(timestamp protocol.Time) {
-	c.ledgerOrigin, c.prober.hasPeerRestarted = computeOrigin(timestamp, c.monotonic), false
+func (c *clock) setHead(head *protocol.Header) {
+	c.ledgerOrigin, c.hasLedgerTime, c.prober.hasPeerRestarted = computeOrigin(head.Timestamp, c.monotonic), head.Height > 0, false
 	if c.peerOrigin != 0 {
 		c.prober.compareAt = c.monotonic // Its reports may have expired.
 	}

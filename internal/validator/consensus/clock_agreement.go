@@ -13,7 +13,7 @@ import (
 const (
 	// startCheckDuration is the time in which a peer that starts late can still dispute a synchronized wall clock.
 	startCheckDuration = 5 * time.Second
-	// disputeDuration is the time that a time service gets to correct wall clocks that only unsynchronized ones dispute.
+	// disputeDuration is the time that a time service gets to correct wall clocks at the launch, or if only unsynchronized ones dispute them.
 	disputeDuration = time.Minute
 )
 
@@ -183,7 +183,7 @@ func (c *clock) computeStartTime(epoch *epochState) time.Duration {
 		return Never
 	case !c.isFarFromHead():
 		return start
-	case epoch.includesTenthOfStake(tally.confirmedDisputing):
+	case c.hasLedgerTime && epoch.includesTenthOfStake(tally.confirmedDisputing):
 		return start + clockHoldDuration
 	case 10*tally.disputing > epoch.GetTotalStake():
 		return start + disputeDuration

@@ -150,7 +150,7 @@ func (c *Core) setHead(head *protocol.CertifiedBlock) {
 	previous, hash := c.current, head.Header.Hash(c.network)
 	c.head = head
 	c.timing.interval = c.parameters.GetRoundInterval(&head.Header)
-	c.clock.setHeadTimestamp(head.Header.Timestamp)
+	c.clock.setHead(&head.Header)
 	// Only the certified block is a sample, so faulty proposers have their stake's share of the samples.
 	if previous != nil {
 		if commitPeriod := head.Certificate.CommitPeriod; commitPeriod > previous.period.Period {
