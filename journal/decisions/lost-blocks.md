@@ -57,3 +57,4 @@ To try next, on top of that commit:
 - Cancel both waits when a block is abandoned.
 - While a verified block lacks its batches and peers prove a later height, fetch its header again, and take the peers' chain.
 - Neither helps a survivor that runs 0.5, so the procedure must also stop every survivor first. A certificate is only in memory, so the rule could then abandon locks alone.
+- The tester also showed `abandon-stale-quorum-halts-again`, which 0.5 has too: a survivor keeps the commit quorum of a later lost block through a recovery, and spreads it at a restart at that height. Stopping every survivor should end that as well.

@@ -171,3 +171,13 @@ It failed 5 of 60 runs, because its flood had left before its last check. The mo
 | `TestSweepFindsAPaymentThatNoEntryConcerns` | Runs under version 5 | It asserts the delay after `resume_firm` that version 6 removes |
 | `TestSendAcceptsOnlyDefiniteOutcomes`, "revocation after pending" | One more request | A second validator confirms an expiry |
 | `TestTraceNamesEachFaultAndNoneOnAHealthyNetwork`, `TestValidatorThatNoQuorumHearsIsNotReadyWithinFourSeconds` | They keep their network of version 5 | Version 6 changed their seats. The first then had no forward to lose. The second showed [an open bug](../bugs/isolation-verdict-waits-for-a-block.md), which has its own test |
+
+Models that wrote none of the changes then read each changed test. The verdicts are model-labelled, and come from reading. All others are as strict as before, or assert the result that a fix changed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The three tests above that run under version 5 | They no longer run under the latest version | Narrower |
+| `TestRestartWithClocksAhead…`, `TestDeclaredClocksOfAQuorum…`, `TestClocksOfUnderTwoThirds…`, `TestLedgerTimeAdvancesWithASlowClockAfterAHaltWithoutValidators`, and two tests of a validator that voted with a wrong clock | They wait for the correction of the clocks, or are replaced | Weaker, by design: [the pairs of histories](../decisions/agreed-clock.md) |
+| `TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt` | It expects refusals in the first 4 s of a halt after an overload | Weaker |
+| `TestFirstRunOnALaterNetworkNeedsNoHistory` | Renamed, because a first run now reads recent movements | Weaker, by design |
+| `TestValidatorLosesItsPreference…` | 13 blocks instead of 6 before an observer blames a validator | Weaker, by design: a halt no longer counts |
