@@ -54,6 +54,7 @@ func openObserver(ctx context.Context, config Config, options Options, use func(
 		return err
 	}
 	o := new(observer)
+	o.syncs = options.monitorSyncs(config.DataDirectory)
 	o.config, o.options, o.role, upstreamConfig.Logger = config, options, o, options.Logger
 	o.networkView.Store(new(networkView))
 	return o.openReplica(ctx, genesis, func(listeners []*httplistener.Listener) error {

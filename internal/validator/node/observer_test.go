@@ -180,3 +180,17 @@ func TestOneValidatorNeitherNamesTheOwnerNorHidesOrForgesAFault(t *testing.T) {
 		})
 	}
 }
+
+func TestObserverReportsAHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := new(observer)
+		o.syncs = o.options.monitorSyncs("/data")
+		go func() { _ = o.syncs.timeSync(func() error { time.Sleep(time.Minute); return nil }) }()
+		for _, expected := range []bool{false, true, false} {
+			time.Sleep(25 * time.Second)
+			if monitor, isMonitor := any(o).(api.StorageMonitor); !isMonitor || monitor.IsStorageHung() != expected {
+				t.Errorf("the observer is a monitor: %t; expected one that reports %t", isMonitor, expected)
+			}
+		}
+	})
+}

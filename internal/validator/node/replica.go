@@ -35,6 +35,7 @@ type replica struct {
 	initialStoredHeight uint64
 
 	ledger      *ledger.Ledger
+	syncs       *syncMonitor
 	apiListener *httplistener.Listener
 	// bufferSizes is nil without a peer socket.
 	bufferSizes *transport.BufferSizes

@@ -31,7 +31,6 @@ type node struct {
 	syncer      *catchup.Syncer
 	candidates  *candidates
 	seeds       *seedFile
-	syncs       *syncMonitor
 
 	messages *messageQueue
 	events   chan consensus.Event
@@ -84,11 +83,10 @@ func openNode(ctx context.Context, config Config, options Options, use func(*nod
 		}
 		options.keys.Store(directory)
 	}
-	syncs := &syncMonitor{FS: options.FS, directory: config.DataDirectory}
-	options.FS = syncs
+	syncs := options.monitorSyncs(config.DataDirectory)
 	n := &node{
 		keys:           options.keys,
-		syncs:          syncs,
+		replica:        replica{syncs: syncs},
 		candidates:     newCandidates(),
 		siteBroadcasts: siteBroadcasts{keyOffset: uint64(mathrand.Uint32())},
 		seeds:          newSeedFile(options.FS, config.DataDirectory),

@@ -12,7 +12,7 @@ import (
 const maxHealthySyncTime = 30 * time.Second
 
 // IsStorageHung implements api.StorageMonitor.
-func (n *node) IsStorageHung() bool { return n.syncs.getLongestWait() > maxHealthySyncTime }
+func (n *replica) IsStorageHung() bool { return n.syncs.getLongestWait() > maxHealthySyncTime }
 
 // syncMonitor is a vfs.FS that times the syncs under directory which have not returned. A metric gets its sample only afterwards.
 type syncMonitor struct {
@@ -20,6 +20,13 @@ type syncMonitor struct {
 	directory string
 	// startTimes has a *time.Time key for each sync in progress.
 	startTimes sync.Map
+}
+
+// monitorSyncs replaces o.FS by the monitor that it returns.
+func (o *Options) monitorSyncs(directory string) *syncMonitor {
+	monitor := &syncMonitor{FS: o.FS, directory: directory}
+	o.FS = monitor
+	return monitor
 }
 
 type monitoredFile struct {
