@@ -39,7 +39,7 @@ const (
 	// These bound each validator's queues.
 	maxQueuedBytes, maxValidationBytes, maxHeldBytes = 128 << 20, 64 << 20, 320 << 20
 
-	// A validator that is laggingBlockCount blocks and minLag behind says so within lagDetectionTime. At three times that lag it
+	// A validator that is laggingBlockCount blocks behind says so within lagDetectionTime. At three times that lag it
 	// soon gets no shards.
 	laggingBlockCount, minLag            = 3, 3 * time.Second
 	lagDetectionTime, unsubscriptionTime = time.Second, 3 * time.Second
@@ -149,8 +149,15 @@ func (s *Scenario) listDisturbances() []Fault {
 	return disturbances
 }
 
+func (s *Scenario) hasStall() bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == FaultStall })
+}
+
 func (s *simulator) checkLag(n *node) {
-	lag, lagLimit := n.getLag(), max(laggingBlockCount, uint64(minLag/s.RoundInterval))
+	lag, lagLimit := n.getLag(), uint64(laggingBlockCount)
+	if s.hasStall() {
+		lagLimit = max(lagLimit, uint64(minLag/s.RoundInterval)) // Its rounds are so short that the data plane's limit is minLag.
+	}
 	if lag < lagLimit {
 		n.lagObservation = lagObservation{}
 		return
@@ -264,7 +271,7 @@ func (s *simulator) checkResult() {
 		s.reportViolation(CheckBatchLifetime, "validator %d still has %s", n.ID, name)
 	}
 	// A quorum that stalls again and again answers too late for the loss timeout.
-	hasStall := slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == FaultStall })
+	hasStall := s.hasStall()
 	if !hasStall && float64(r.BatchedBytes) > maxBatchedRatio*float64(r.PayloadBytes) {
 		s.reportViolation(CheckOneCopy, "batchers sent %d bytes for a payload of %d", r.BatchedBytes, r.PayloadBytes)
 	}

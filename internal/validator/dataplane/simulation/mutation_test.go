@@ -105,6 +105,7 @@ var unitControls = []struct{ name, file, original, replacement, test string }{
 	{"shrunk_builds", "sending.go", "if c.hasShrunkBuild {", "if false {", "TestOperationIsCutBesideAFloodThatBuildsDiscard"},
 	{"share_of_other_operations", "sending.go", "max(dueTime, c.otherOperationTime)", "max(dueTime, 0)", "TestOtherFirmsOperationsTakeOnlyTheirShareOfTheRate"},
 	{"class_of_other_operations", "batch_queue.go", "case isOperation && isOwn:", "case isOperation:", "TestFullBlockListsOperationsAndTheOwnFirmForAnyPlacementOfAFlood"},
+	{"flows_of_a_class", "batch_queue.go", ".Push(key,", ".Push(flowKey{},", "TestBatchQueueServesAQuietFirmBeforeABacklog"},
 	{"backlog_of_forwards", "forwarder.go", "f.isFilling = f.window.flightBytes <", "_ = f.window.flightBytes <", "TestBacklogThatOutlastsTheForwardRateLeavesInOwnBatches"},
 	{"batches_of_a_proposal", "selection.go", "maxManifestCopies/max(", "100*maxManifestCopies/max(", "TestProposalListsFewerBatchesAmongMoreValidators"},
 }
