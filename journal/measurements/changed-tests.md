@@ -181,3 +181,5 @@ Models that wrote none of the changes then read each changed test. The verdicts 
 | `TestAdmissionRefusesOnlyTheFirmWithABacklogAndNotDuringAHalt` | It expects refusals in the first 4 s of a halt after an overload | Weaker |
 | `TestFirstRunOnALaterNetworkNeedsNoHistory` | Renamed, because a first run now reads recent movements | Weaker, by design |
 | `TestValidatorLosesItsPreference…` | 13 blocks instead of 6 before an observer blames a validator | Weaker, by design: a halt no longer counts |
+
+The reviews also found six checks of the clocks and the data plane looser than their fixes needed, and their authors restored them. Nobody has reviewed those restorations, nor `TestFalseClockReports…`, whose limit its author raised from 1 to 5 minutes with the longer hold.
