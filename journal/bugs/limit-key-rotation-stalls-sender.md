@@ -5,3 +5,4 @@
 - **Fix.** The next epoch's key is valid too, and so is the previous one for about 16 s of blocks.
 - **Test.** `TestShardsOfTheAdjacentEpochsKeysAreValid`. The simulator has no epochs.
 - **Cost.** A retired key can sign broadcasts for that much longer, which affects no vote. Around a rotation, an invalid shard costs two signature checks.
+- **Not confirmed on real processes.** On a shared machine the tester's script passed and failed with and without a rotation. One run showed [another penalty](overrun-penalizes-honest-sender.md).

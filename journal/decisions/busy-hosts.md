@@ -23,6 +23,8 @@ The rules for a shortage of CPU time were off: **at 98% of those misses the time
 | **And a wait for the workers counts as congestion for 8 s** | 0 | **0**; p99 at most 8 s | 5 | 1.07 to 1.25 |
 
 In a real run with the first remedy, and more steal time, 7,500 forwards missed their deadline instead of 26,300.
+One last pair of real runs, on tmpfs and with 5 to 7% steal time, collapsed in neither version, so **the gain is not yet shown on real processes.** The p99 was 6.6 s before and 7.1 s after, and the host 91 and 85% busy.
+`small-firms-outage-40` still misses its bound, with a worst second of 10 s against 16 s, in one run each.
 
 | Tried at 2.0, and not kept | Collapsed |
 | --- | --- |
