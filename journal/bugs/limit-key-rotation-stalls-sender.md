@@ -6,3 +6,5 @@
 - **Test.** `TestShardsOfTheAdjacentEpochsKeysAreValid`. The simulator has no epochs.
 - **Cost.** A retired key can sign broadcasts for that much longer, which affects no vote. Around a rotation, an invalid shard costs two signature checks.
 - **Not confirmed on real processes.** On a shared machine the tester's script passed and failed with and without a rotation. One run showed [another penalty](overrun-penalizes-honest-sender.md).
+
+**Still open.** On 8 idle cores, `limit-key-rotation-stalls-sender` failed its one run after this fix, with a slowest transfer of 13.9 s, and its control passed. So a further cause remains, which no test shows yet.
